@@ -78,6 +78,7 @@ impl Service {
     }
 
     pub fn note_caller(&self, seat: Seat) {
+        self.node.caution.connected();
         self.callers.send_if_modified(|seats| seats.insert(seat));
     }
 

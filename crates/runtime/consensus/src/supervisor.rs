@@ -19,6 +19,7 @@ use crate::duties::{elections, leader, reads};
 use crate::format::{LogId, Types, skip};
 use crate::node::{Node, files};
 use crate::raft::{self, Chain, Log, Raft, SharedMachine, State, WrongState};
+use crate::recovery::read_errors;
 use crate::recovery::rejoin::{self, Floor};
 use crate::serve::serve;
 use crate::service::Service;
@@ -43,6 +44,8 @@ pub(crate) struct Supervisor {
 enum End {
     /// Opening the disk again sets the damage aside.
     Heal(String),
+    /// A read error has passed before anything was set aside for it.
+    Readable,
     /// A peer knows that this seat has run from another folder since this one last rejoined.
     Superseded,
     /// The snapshot does not hold the state that it names.
@@ -60,7 +63,7 @@ enum End {
 impl From<store::Error> for End {
     fn from(error: store::Error) -> Self {
         match error {
-            store::Error::Damaged(damage) => Self::Heal(damage),
+            store::Error::Damaged(damage) | store::Error::Unreadable(damage) => Self::Heal(damage),
             error => Self::Stop(format!("{}: {error}", error.code())),
         }
     }
@@ -70,6 +73,9 @@ impl From<io::Error> for End {
     fn from(error: io::Error) -> Self {
         if WrongState::caused(&error) {
             return Self::Rebuild;
+        }
+        if read_errors::Passed::caused(&error) {
+            return Self::Readable;
         }
         error
             .downcast::<store::Error>()
@@ -161,6 +167,7 @@ impl Supervisor {
         match end {
             End::Stop(reason) => return Err(stopped(&reason)),
             End::Unseated => return Err(Readiness::Replaced),
+            End::Readable => tracing::info!("{}", read_errors::Passed),
             End::Heal(damage) => tracing::warn!(damage, "found damage while running"),
             End::Superseded => {
                 tracing::warn!(
@@ -262,7 +269,7 @@ async fn settle_floor(
         store::Condition::Sound { .. } => overridden,
         store::Condition::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
-            rejoin::find_floor(service).await?
+            read_errors::unless_passed(&service.store, rejoin::find_floor(service)).await?
         }
     };
     if let Some(floor) = floor {
@@ -280,7 +287,7 @@ async fn upkeep(
     let overridden = async { rejoin::catch_up(&service, floor).await.transpose() };
     let duties = async {
         tokio::join!(
-            elections::run(node, raft, service.began),
+            elections::run(node, &service.store, raft, service.began),
             leader::record_replacements(node, raft),
         )
     };

@@ -14,6 +14,9 @@ pub enum Error {
     UnknownVersion { file: String, found: u32 },
     #[error("{0}; restart the replica, and it will heal from its peers")]
     Damaged(String),
+    /// Unlike other damage, this may pass.
+    #[error("{0}; restart the replica, and it will heal from its peers")]
+    Unreadable(String),
     #[error("the disk failed: {0}")]
     Disk(Arc<io::Error>),
     #[error("entry {index} would leave a gap in the log, whose next index is {next}")]
@@ -28,7 +31,7 @@ impl Error {
         match self {
             Self::InUse(_) => "data_folder_in_use",
             Self::UnknownVersion { .. } => "unknown_format_version",
-            Self::Damaged(_) => "disk_damaged",
+            Self::Damaged(_) | Self::Unreadable(_) => "disk_damaged",
             Self::Disk(error) if error.kind() == io::ErrorKind::StorageFull => "disk_full",
             Self::Disk(_) => "disk_failed",
             Self::Gap { .. } => "log_gap",
@@ -40,7 +43,7 @@ impl Error {
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.downcast() {
-            Ok(host::Unreadable(damage)) => Self::Damaged(damage),
+            Ok(host::Unreadable(damage)) => Self::Unreadable(damage),
             Err(error) => error.downcast().unwrap_or_else(|error| Self::Disk(Arc::new(error))),
         }
     }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::index::Source;
 use crate::janitor::Janitor;
 use crate::part::PartWriter;
-use crate::recover::{OnLoss, recover, verify};
+use crate::recover::{OnLoss, is_readable, recover, verify};
 use crate::shared::{Change, Completion, Shared, View};
 use crate::writer::Writer;
 use crate::{
@@ -96,7 +96,7 @@ impl Store {
 
     /// Saves the vote again, so that no earlier copy of the folder passes the witness.
     pub fn touch(&self) -> Synced {
-        self.synced(|view| view.state.vote.clone().map_or(Change::Nothing, Change::Vote))
+        self.synced(|_| Change::Touch)
     }
 
     /// Drops the entries from index `from` on.
@@ -170,6 +170,18 @@ impl Store {
         self.janitor.run(move |_| verify(&shared)).await
     }
 
+    /// Whether a read error has left it holding less than its folder, which it has yet to change.
+    /// See [`OnLoss::RepairWhenWritten`].
+    pub fn is_repair_postponed(&self) -> bool {
+        self.shared.repair.lock().is_some()
+    }
+
+    /// Whether that error has passed, so that opening the folder again would give up nothing for it.
+    pub async fn has_read_error_passed(&self) -> bool {
+        let folder = self.shared.folder.clone();
+        self.is_repair_postponed() && self.janitor.run(move |_| is_readable(&*folder)).await
+    }
+
     /// Completes when every earlier change has.
     pub fn flush(&self) -> Synced {
         self.synced(|_| Change::Nothing)
@@ -211,7 +223,7 @@ impl Store {
 
     /// The newest installed snapshot.
     pub fn snapshot(&self) -> Option<Snapshot> {
-        self.shared.view.lock().snapshot.clone()
+        self.shared.snapshot()
     }
 
     /// Writes and syncs a part for snapshots to come. Blocks.
@@ -253,10 +265,15 @@ impl Store {
         flushed
     }
 
-    /// Closes, and deletes the witness. The next [`open`](Self::open) is in doubt.
+    /// Closes, and withdraws the witness. The next [`open`](Self::open) is in doubt.
     pub async fn close_and_doubt(&self) -> Result<()> {
         self.close().await?;
-        self.writer.run(|writer| writer.witness.delete()).await
+        self.writer.run(|writer| writer.witness.doubt()).await
+    }
+
+    /// Declares that a folder in doubt begins anew, and need not hold what was witnessed before.
+    pub async fn forget_witnessed(&self) -> Result<()> {
+        self.writer.run(|writer| writer.witness.forget_doubted()).await
     }
 
     /// Closes, and sets the snapshot aside. The next [`open`](Self::open) is in doubt, and does the

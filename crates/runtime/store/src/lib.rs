@@ -10,6 +10,7 @@
 
 mod batch;
 mod copy;
+mod deleted;
 mod error;
 mod handle;
 mod index;
@@ -18,6 +19,7 @@ mod loss;
 mod packed;
 mod part;
 mod recover;
+mod repair;
 mod replay;
 mod scan;
 mod sealed;

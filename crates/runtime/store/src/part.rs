@@ -72,8 +72,8 @@ pub(crate) fn is_intact(chunk: u64, stored: &[u8]) -> bool {
 
 /// The chunks of a file, and where they lie.
 pub(crate) struct Chunks {
-    name: String,
-    file: Arc<dyn File>,
+    pub(crate) name: String,
+    pub(crate) file: Arc<dyn File>,
     /// Where each chunk begins, and then where the last one ends.
     offsets: Vec<u64>,
     pub(crate) summary: Summary,

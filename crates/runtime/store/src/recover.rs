@@ -1,8 +1,4 @@
 //! Start-up: decides whether the disk can be believed, and leaves it consistent either way.
-//!
-//! A loss is noted and the witness deleted before anything is repaired, so a crash in the middle of
-//! a repair hides nothing. Damaged files are set aside, not destroyed. Writing resumes in a new
-//! segment, so nothing is ever repaired in place.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -15,8 +11,9 @@ use tokio::sync::watch;
 
 use crate::batch::Mark;
 use crate::janitor::{BLANK_PREFIX, Janitor};
+use crate::repair::Repair;
 use crate::replay::Replay;
-use crate::segment::{Segment, Used};
+use crate::segment::Segment;
 use crate::shared::{Change, Shared, View};
 use crate::snapshot::{self, Checked};
 use crate::witness::{Testimony, Witness};
@@ -31,6 +28,9 @@ const DRAFT_PREFIX: &str = "snapshot-draft-";
 pub enum OnLoss {
     /// It keeps what precedes the damage and sets the rest aside, for a store that peers can heal.
     Repair,
+    /// The same, but if a read failed, the folder stays as it is until the log is next changed or
+    /// vouched for, since that error may pass. No snapshot may be installed before then.
+    RepairWhenWritten,
     /// It fails with [`Error::Damaged`], and changes nothing. To end before `reaching` is a loss too.
     Refuse { reaching: LogId },
 }
@@ -53,31 +53,25 @@ pub(crate) fn recover(
         witness.claim(&*host.disk, owner)?;
     }
     let testimony = witness.read()?;
+    let doubted = witness.read_doubted()?;
 
-    let mut found = Found::survey(&*folder, testimony.map(|it| it.mark))?;
+    let mut found = Found::survey(&*folder, testimony.map(|it| it.mark).or(doubted))?;
     if let OnLoss::Refuse { reaching } = on_loss {
         found.require_intact(found.last() >= Some(reaching))?;
     }
-    let recovery = found.judge(testimony);
-    let mut first_write = Vec::new();
-    match recovery.condition {
-        Condition::Sound { floor } => first_write.push(Change::Vouch(floor)),
-        Condition::InDoubt(Doubt::NoWitness) => witness.delete()?,
-        Condition::InDoubt(Doubt::OldDisk | Doubt::Damaged) => {
-            loss::note(&*folder)?;
-            witness.delete()?;
-        }
+    let recovery = found.judge(testimony, doubted);
+    let is_postponed = found.is_unreadable && matches!(on_loss, OnLoss::RepairWhenWritten);
+    let janitor = || Janitor::new(folder.clone(), host.random.clone(), options);
+    let (mut repair, janitor) = (found.plan(&recovery, janitor()), janitor());
+    // A tool's start always begins a segment, since that is how a backup shows that it was read.
+    let resumes_at =
+        found.replay.resumes_at().filter(|_| owner.is_some() && recovery.damage.is_none());
+    repair.next_segment.take_if(|_| resumes_at.is_some());
+    for name in found.names.iter().filter(|name| found.is_leftover(name)) {
+        folder.remove(name)?;
     }
-    let number = found.replay.segments.back().map_or(1, |used| used.segment.number + 1);
-    found.reconcile();
-    found.tidy(&*folder, recovery.damage.is_some())?;
-
-    let mut janitor = Janitor::new(folder.clone(), host.random.clone(), options);
-    let Found { replay: Replay { index, state, mut segments, mark, .. }, snapshot, names, .. } =
-        found;
-    let segment = janitor.prepare(number, options.segment_bytes_min)?;
-    let offset = segment.start;
-    segments.push_back(Used::new(segment));
+    found.replay.sync_last_write()?;
+    let Found { replay: Replay { index, state, segments, mark, .. }, snapshot, names, .. } = found;
 
     let last_part = names.iter().filter_map(|name| part::number_in(name)).max().unwrap_or(0);
     let view = View {
@@ -89,7 +83,7 @@ pub(crate) fn recover(
         last_part,
     };
     let shared = Arc::new(Shared {
-        loss: Mutex::new(loss::read(&*folder)?),
+        loss: Mutex::new(loss::read(&*folder)?.or(is_postponed.then(Vec::new))),
         folder,
         options,
         view: Mutex::new(view),
@@ -98,12 +92,22 @@ pub(crate) fn recover(
         failure: watch::Sender::new(None),
         clock: host.clock.clone(),
         lock: Mutex::new(Some(lock)),
+        repair: Mutex::new(Some(repair)),
     });
     let janitor = host.worker("log-janitor", janitor);
     let snapshot = snapshot.map(|checked| checked.adopt(&shared, &janitor)).transpose()?;
     shared.view.lock().snapshot = snapshot;
-    let mut writer = Writer { shared, janitor, witness, segments, offset, ordered: 0, state };
-    writer.start(first_write)?;
+    let (offset, checked_at) = (resumes_at.unwrap_or(0), host.clock.boot_micros());
+    let mut writer =
+        Writer { shared, janitor, witness, segments, offset, ordered: 0, state, checked_at };
+    let mut first_write = Vec::from_iter(resumes_at.map(|_| Change::Nonce(host.random.u64())));
+    match recovery.condition {
+        Condition::Sound { floor } => first_write.push(Change::Vouch(floor)),
+        Condition::InDoubt(_) => writer.witness.doubt()?,
+    }
+    if !is_postponed {
+        writer.start(first_write)?;
+    }
     Ok((writer, recovery))
 }
 
@@ -125,12 +129,19 @@ pub(crate) fn verify(Shared { folder, mark, .. }: &Shared) -> Result<()> {
     })
 }
 
+/// Whether a start would now meet no read error.
+pub(crate) fn is_readable(folder: &dyn Folder) -> bool {
+    Found::survey(folder, None).is_ok_and(|found| !found.is_unreadable)
+}
+
 /// The contents of the data folder.
 struct Found {
     names: Vec<String>,
     replay: Replay,
     snapshot: Option<Checked>,
     snapshot_damage: Option<String>,
+    /// Whether any of the damage is a read error.
+    is_unreadable: bool,
 }
 
 impl Found {
@@ -143,18 +154,23 @@ impl Found {
             (replay, checking.join().expect("checking never panics"))
         });
         let replay = replay?;
+        let is_unreadable = replay.is_unreadable || matches!(checked, Err(Error::Unreadable(_)));
         let (snapshot, snapshot_damage) = match checked {
-            Err(Error::Damaged(damage)) => (None, Some(damage)),
+            Err(Error::Damaged(damage) | Error::Unreadable(damage)) => (None, Some(damage)),
             opened => (opened?, None),
         };
-        Ok(Self { names, replay, snapshot, snapshot_damage })
+        Ok(Self { names, replay, snapshot, snapshot_damage, is_unreadable })
     }
 
-    fn judge(&self, testimony: Option<Testimony>) -> Recovery {
+    fn judge(&self, testimony: Option<Testimony>, doubted: Option<Mark>) -> Recovery {
         let damage = self.damage();
+        // Starts in doubt may have freed the segment that held that write.
+        let is_held =
+            |mark: Mark| self.replay.holds_witnessed || self.replay.first_write > Some(mark.writes);
         let condition = match testimony {
             _ if damage.is_some() => Condition::InDoubt(Doubt::Damaged),
-            None => Condition::InDoubt(Doubt::NoWitness),
+            None if doubted.is_none_or(is_held) => Condition::InDoubt(Doubt::NoWitness),
+            None => Condition::InDoubt(Doubt::OldDisk),
             Some(_) if !self.replay.holds_witnessed => Condition::InDoubt(Doubt::OldDisk),
             Some(testimony) => Condition::Sound { floor: testimony.floor },
         };
@@ -192,24 +208,18 @@ impl Found {
         self.snapshot.as_ref().map(|snapshot| snapshot.header.last.index) >= id.map(|id| id.index)
     }
 
-    /// Clears away the files that will not be used, newest first, and makes the rest durable.
-    fn tidy(&self, folder: &dyn Folder, damaged: bool) -> Result<()> {
-        for name in &self.names {
-            if self.is_leftover(name) {
-                folder.remove(name)?;
-            }
+    /// Settles what the store will hold, and returns what must be done with the other files.
+    fn plan(&mut self, recovery: &Recovery, janitor: Janitor) -> Repair {
+        let next_segment = self.replay.segments.back().map_or(1, |used| used.segment.number + 1);
+        self.reconcile();
+        let broken = self.replay.segments.back().filter(|_| self.replay.damage.is_some());
+        Repair {
+            condition: recovery.condition,
+            broken: broken.map(|used| Segment::name(used.segment.number)),
+            unusable: self.names.iter().rev().filter(|it| self.is_unusable(it)).cloned().collect(),
+            next_segment: Some(next_segment),
+            janitor,
         }
-        if let Some(broken) = self.replay.segments.back().filter(|_| self.replay.damage.is_some()) {
-            loss::set_copy_aside(folder, &Segment::name(broken.segment.number))?;
-        }
-        for name in self.names.iter().rev().filter(|name| self.is_unusable(name)) {
-            match damaged {
-                true => loss::set_aside(folder, name)?,
-                false => folder.remove(name)?,
-            }
-        }
-        self.replay.sync_last_write()?;
-        Ok(folder.sync()?)
     }
 
     /// Whether a file was unfinished or no longer needed when the store last stopped.
@@ -234,7 +244,10 @@ impl Found {
     fn reconcile(&mut self) {
         let snapshot = self.snapshot.as_ref().map(|snapshot| snapshot.header.last);
         self.replay.state.snapshot = snapshot;
-        if !self.replay.is_whole() || !self.snapshot_reaches(self.replay.state.purged) {
+        let Replay { state, index, is_unreadable, .. } = &self.replay;
+        let is_joined = |at: LogId| state.purged == Some(at) || index.id_at(at.index) == Some(at);
+        let is_cut_short = *is_unreadable && !snapshot.is_none_or(is_joined);
+        if is_cut_short || !self.replay.is_whole() || !self.snapshot_reaches(state.purged) {
             self.replay.state.purged = snapshot;
             self.replay.index.truncate(0);
             self.replay.segments.clear();

@@ -14,6 +14,9 @@ use crate::scan::{Scan, Write, scan_all};
 use crate::segment::{Place, Segment, Used};
 use crate::{Error, Result};
 
+/// After this many segments with no entry, a start begins no other. A loop of failed starts would fill the disk.
+const IDLE_SEGMENTS_MAX: usize = 4;
+
 /// The log up to its last intact write.
 #[derive(Default)]
 pub(crate) struct Replay {
@@ -27,6 +30,10 @@ pub(crate) struct Replay {
     /// Whether the log holds the write that the witness names.
     pub(crate) holds_witnessed: bool,
     pub(crate) damage: Option<String>,
+    /// Whether that damage is a read error.
+    pub(crate) is_unreadable: bool,
+    /// The number of the oldest write that is left.
+    pub(crate) first_write: Option<u64>,
     /// Whether the last write is the first of its segment, and holds only the state.
     pub(crate) ends_at_start: bool,
     /// The highest write number on any intact header of a write that was not applied.
@@ -45,6 +52,9 @@ impl Replay {
         for scan in scan_all(folder, numbers) {
             match scan.and_then(|scan| replay.read(scan)) {
                 Err(Error::Damaged(damage)) => return Ok(Self { damage: Some(damage), ..replay }),
+                Err(Error::Unreadable(damage)) => {
+                    return Ok(Self { damage: Some(damage), is_unreadable: true, ..replay });
+                }
                 other => other?,
             }
         }
@@ -56,6 +66,13 @@ impl Replay {
 
     pub(crate) fn ends_in_torn_write(&self) -> bool {
         self.damage.is_none() && self.stray_write.is_some()
+    }
+
+    /// Where a start goes on in the last segment, unless it begins a new one.
+    pub(crate) fn resumes_at(&self) -> Option<u64> {
+        let idle = self.segments.iter().rev().take_while(|used| used.highest_index.is_none());
+        let is_clean = self.damage.is_none() && self.stray_write.is_none();
+        (is_clean && idle.count() >= IDLE_SEGMENTS_MAX).then_some(self.last_write.end as u64)
     }
 
     /// Whether every segment that the state still needs was found.
@@ -93,6 +110,7 @@ impl Replay {
             self.apply(records);
             self.last_write = range;
             self.mark = Some(header.mark());
+            self.first_write = self.first_write.or(Some(self.writes()));
             self.holds_witnessed |= self.mark == self.witnessed;
             self.stray_write = None;
         }

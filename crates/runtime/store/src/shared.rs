@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::batch::{Mark, State};
 use crate::index::{Index, Ticket};
+use crate::repair::Repair;
 use crate::segment::Segment;
 use crate::{Entry, Error, Floor, LogId, Options, Result, Snapshot};
 
@@ -25,6 +26,8 @@ pub(crate) struct Shared {
     pub(crate) loss: Mutex<Option<Vec<String>>>,
     pub(crate) clock: Arc<dyn Clock>,
     pub(crate) lock: Mutex<Option<FolderLock>>,
+    /// Present until the first write of this start.
+    pub(crate) repair: Mutex<Option<Repair>>,
 }
 
 /// The store as it will be once `queue` is written.
@@ -43,6 +46,10 @@ pub(crate) enum Change {
     Append(Vec<(Entry, Ticket)>),
     Truncate(u64),
     Vote(Vec<u8>),
+    /// The vote again, if there is one.
+    Touch,
+    /// Makes the marks from here on unlike those of any other start, as a new segment's salt would.
+    Nonce(u64),
     Purge(LogId),
     Snapshot(LogId),
     Vouch(Option<Floor>),
@@ -52,6 +59,10 @@ pub(crate) enum Change {
 pub(crate) type Completion = Box<dyn FnOnce(Result<()>) + Send>;
 
 impl Shared {
+    pub(crate) fn snapshot(&self) -> Option<Snapshot> {
+        self.view.lock().snapshot.clone()
+    }
+
     pub(crate) fn healthy(&self) -> Result<()> {
         self.failure.borrow().clone().map_or(Ok(()), Err)
     }

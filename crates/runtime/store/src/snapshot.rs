@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use host::{Folder, Worker};
 
+use crate::deleted::{is_deleted, write_back};
 use crate::janitor::Janitor;
 use crate::part::{Chunks, Hold, PartWriter, Summary};
 use crate::sealed::{Format, Unsealed, seal, unseal};
@@ -38,7 +39,7 @@ impl Header {
             opened => opened.map_err(Error::from).and_then(|file| unseal(FORMAT, NAME, &*file)),
         };
         let Unsealed { value: Rest(value), version, .. } = match unsealed {
-            Err(Error::Damaged(_)) => return Ok(None),
+            Err(Error::Damaged(_) | Error::Unreadable(_)) => return Ok(None),
             unsealed => unsealed?,
         };
         Ok(if version < FORMAT.version {
@@ -109,6 +110,20 @@ impl Snapshot {
 
     fn summaries(&self) -> impl Iterator<Item = Summary> {
         self.parts().iter().map(|part| part.chunks().summary)
+    }
+
+    pub(crate) fn has_deleted_files(&self, folder: &dyn Folder) -> bool {
+        let parts = self.parts().iter().map(|part| &part.chunks().name[..]);
+        parts.chain([NAME]).any(|name| is_deleted(folder, name))
+    }
+
+    /// Writes back those of the installed snapshot. Blocks.
+    pub(crate) fn write_back_deleted(&self, shared: &Shared) -> Result<()> {
+        let (folder, parts) = (&*shared.folder, self.parts().iter().map(Part::chunks));
+        for part in parts.filter(|part| is_deleted(folder, &part.name)) {
+            write_back(folder, &part.name, &*part.file)?;
+        }
+        self.publish(shared)
     }
 
     /// Durably makes this the snapshot of the folder that holds its parts. Blocks.

@@ -2,6 +2,9 @@
 //!
 //! A disk cannot show that it is old. The witness can, because it is not restored with the disk;
 //! and when the machine reboots it is simply gone, which is just as safe.
+//!
+//! A store in doubt keeps its last witness under another name. That vouches for nothing, but still
+//! shows up the next old disk.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use crate::{Error, Floor, Result};
 
 const FORMAT: Format = Format { magic: *b"TIDE-WIT", version: 1 };
 const NAME: &str = "witness";
+const DOUBTED_PREFIX: &str = "doubted-";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Testimony {
@@ -28,11 +32,13 @@ pub(crate) struct Witness {
     name: String,
     /// Absent while the store is in doubt.
     vouching: Option<(Arc<dyn File>, Option<Floor>)>,
+    /// Whether it has begun to vouch, and has yet to be written.
+    is_new: bool,
 }
 
 impl Witness {
     pub(crate) fn new(folder: Arc<dyn Folder>) -> Self {
-        Self { folder, name: NAME.to_owned(), vouching: None }
+        Self { folder, name: NAME.to_owned(), vouching: None, is_new: false }
     }
 
     /// Makes this the witness of `owner`, and its only one within reach. Replicas in containers may
@@ -49,11 +55,10 @@ impl Witness {
                 self.folder.rename(NAME, &self.name)?;
             }
         }
-        if self.file()?.is_none() {
+        let names = [self.name.clone(), doubted(&self.name)];
+        if self.file(&names[0])?.or(self.file(&names[1])?).is_none() {
             for folder in disk.witness_folders()? {
-                if folder.read(&self.name)?.is_some() {
-                    folder.remove(&self.name)?;
-                }
+                names.iter().try_for_each(|name| remove(&*folder, name))?;
             }
         }
         Ok(())
@@ -61,7 +66,16 @@ impl Witness {
 
     /// What an earlier process left. A damaged witness says nothing.
     pub(crate) fn read(&self) -> Result<Option<Testimony>> {
-        let Some(file) = self.file()? else { return Ok(None) };
+        self.read_file(&self.name)
+    }
+
+    /// The last write that was witnessed before the store came into doubt.
+    pub(crate) fn read_doubted(&self) -> Result<Option<Mark>> {
+        Ok(self.read_file(&doubted(&self.name))?.map(|it| it.mark))
+    }
+
+    fn read_file(&self, name: &str) -> Result<Option<Testimony>> {
+        let Some(file) = self.file(name)? else { return Ok(None) };
         match unseal(FORMAT, NAME, &*file) {
             Ok(Unsealed { value, .. }) => Ok(Some(value)),
             Err(Error::Damaged(_)) => Ok(None),
@@ -69,34 +83,58 @@ impl Witness {
         }
     }
 
-    pub(crate) fn delete(&self) -> Result<()> {
+    /// Vouches for nothing until the next [`vouch`](Self::vouch).
+    pub(crate) fn doubt(&self) -> Result<()> {
         // A tool's name begins every replica's, so what a tool repairs is doubted by all of them.
-        let mut names = self.folder.list()?.into_iter().filter(|name| name.starts_with(&self.name));
-        Ok(names.try_for_each(|name| self.folder.remove(&name))?)
+        for name in self.folder.list()?.iter().filter(|name| name.starts_with(&self.name)) {
+            match self.read_file(name)? {
+                Some(_) => self.folder.rename(name, &doubted(name))?,
+                None => self.folder.remove(name)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn forget_doubted(&self) -> Result<()> {
+        remove(&*self.folder, &doubted(&self.name))
     }
 
     /// From the next [`update`](Self::update) on, testifies with this floor.
     pub(crate) fn vouch(&mut self, floor: Option<Floor>) -> Result<()> {
-        let file = match self.file()? {
+        let file = match self.file(&self.name)? {
             Some(file) => file,
             None => self.folder.create(&self.name)?,
         };
-        self.vouching = Some((file, floor));
+        self.is_new |= self.vouching.replace((file, floor)).is_none();
         Ok(())
     }
 
     /// One small write, which the death of the process cannot tear.
-    pub(crate) fn update(&self, mark: Mark) -> Result<()> {
+    pub(crate) fn update(&mut self, mark: Mark) -> Result<()> {
         if let Some((file, floor)) = &self.vouching {
             file.write_at(0, &seal(FORMAT, &Testimony { mark, floor: *floor }))?;
+        }
+        if std::mem::take(&mut self.is_new) {
+            self.forget_doubted()?;
         }
         Ok(())
     }
 
-    fn file(&self) -> Result<Option<Arc<dyn File>>> {
-        match self.folder.open(&self.name) {
+    fn file(&self, name: &str) -> Result<Option<Arc<dyn File>>> {
+        match self.folder.open(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             opened => Ok(Some(opened?)),
         }
     }
+}
+
+fn doubted(name: &str) -> String {
+    format!("{DOUBTED_PREFIX}{name}")
+}
+
+fn remove(folder: &dyn Folder, name: &str) -> Result<()> {
+    if folder.read(name)?.is_some() {
+        folder.remove(name)?;
+    }
+    Ok(())
 }

@@ -10,6 +10,7 @@ use host::Worker;
 
 use crate::Result;
 use crate::batch::{Batch, Record, State};
+use crate::deleted::{is_deleted, write_back};
 use crate::index::Ticket;
 use crate::janitor::{FILL_BYTES, Janitor};
 use crate::segment::{Place, Segment, Used};
@@ -18,6 +19,8 @@ use crate::witness::Witness;
 
 /// More than a record takes, payloads and votes aside.
 const RECORD_BYTES: usize = 64;
+/// Each write looks whether its own segment has been deleted, and this often at every file.
+const FULL_CHECK_GAP_MICROS: u64 = 1_000_000;
 
 pub(crate) struct Writer {
     pub(crate) shared: Arc<Shared>,
@@ -29,6 +32,8 @@ pub(crate) struct Writer {
     /// How much of the next segment the janitor has been asked for.
     pub(crate) ordered: u64,
     pub(crate) state: State,
+    /// When every file was last looked for, in boot-time microseconds.
+    pub(crate) checked_at: u64,
 }
 
 /// A write, and where its entries will lie.
@@ -40,6 +45,13 @@ struct Draft {
 impl Writer {
     /// The first write of this start, after which no earlier copy of the disk passes as current.
     pub(crate) fn start(&mut self, changes: Vec<Change>) -> Result<()> {
+        let repair = self.shared.repair.lock().take();
+        if let Some(repair) = repair
+            && let Some(segment) = repair.run(&self.shared)?
+        {
+            self.offset = segment.start;
+            self.segments.push_back(Used::new(segment));
+        }
         self.write(changes)
     }
 
@@ -48,7 +60,15 @@ impl Writer {
         let shared = self.shared.clone();
         let queue = std::mem::take(&mut shared.view.lock().queue);
         let (changes, completions): (Vec<_>, Vec<_>) = queue.into_iter().unzip();
-        let result = shared.guard(|| self.write(changes));
+        let has_started = shared.repair.lock().is_none();
+        let result = shared.guard(|| match has_started {
+            true => self.write(changes),
+            // There is no witness yet, so a touch would show nothing.
+            false if changes.iter().all(|it| matches!(it, Change::Touch | Change::Nothing)) => {
+                Ok(())
+            }
+            false => self.start(changes),
+        });
         shared.view.lock().waiting_since.pop_front();
         completions.into_iter().for_each(|complete| complete(result.clone()));
     }
@@ -65,6 +85,7 @@ impl Writer {
         }
         if !draft.batch.is_empty() {
             self.sync(draft.batch)?;
+            self.write_back_deleted()?;
         }
         self.witness.update(*self.shared.mark.lock())?;
 
@@ -91,6 +112,8 @@ impl Writer {
                 }
             }
             Change::Truncate(from) => draft.batch.push(&Record::Truncate { from }),
+            // No log is that long, so this drops nothing.
+            Change::Nonce(nonce) => draft.batch.push(&Record::Truncate { from: nonce | 1 << 63 }),
             Change::Vote(vote) => {
                 self.state.vote = Some(vote);
                 self.push_state(draft);
@@ -104,7 +127,8 @@ impl Writer {
                 self.push_state(draft);
             }
             Change::Vouch(floor) => self.witness.vouch(floor)?,
-            Change::Nothing => {}
+            Change::Touch if self.state.vote.is_some() => self.push_state(draft),
+            Change::Touch | Change::Nothing => {}
         }
         Ok(())
     }
@@ -126,6 +150,34 @@ impl Writer {
         self.offset += bytes.len() as u64;
         *last = mark;
         Ok(())
+    }
+
+    fn write_back_deleted(&mut self) -> Result<()> {
+        let (shared, now) = (self.shared.clone(), self.shared.clock.boot_micros());
+        let (folder, mut first) = (&*shared.folder, self.segments.len() - 1);
+        if now.saturating_sub(self.checked_at) >= FULL_CHECK_GAP_MICROS {
+            (self.checked_at, first) = (now, 0);
+            self.write_back_snapshot();
+        }
+        for Used { segment, .. } in self.segments.range_mut(first..) {
+            let name = Segment::name(segment.number);
+            if is_deleted(folder, &name) {
+                write_back(folder, &name, &*segment.file)?;
+                *segment = Arc::new(Segment::open(folder, segment.number)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// The janitor does it, since snapshots are published on its thread.
+    fn write_back_snapshot(&self) {
+        let shared = self.shared.clone();
+        if shared.snapshot().is_some_and(|it| it.has_deleted_files(&*shared.folder)) {
+            self.janitor.submit(move |_| {
+                let Some(snapshot) = shared.snapshot() else { return };
+                drop(shared.guard(|| snapshot.write_back_deleted(&shared)));
+            });
+        }
     }
 
     /// Moves on to the spare segment if this one is full. Until there is a spare, this one grows.

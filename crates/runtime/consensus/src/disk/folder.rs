@@ -45,6 +45,9 @@ pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(),
         let files = store.clone();
         let part = host.worker("snapshot", ()).run(move |()| files.write_part(&genesis)).await?;
         store.install_snapshot(Snapshot::new(header, vec![part])).await?;
+        if store.loss().is_some() {
+            store.forget_witnessed().await?;
+        }
         Ok(store.clear_loss().await?)
     };
     let founded = founded.await;
@@ -84,7 +87,7 @@ pub struct Contents {
 /// Reads a folder that no replica is using, or gives `None` if it holds no state.
 pub async fn read_folder(host: &Host, path: &Path) -> Result<Option<Contents>, StartError> {
     let Opened { store, damage, was_idle: was_read, is_restored: is_marked, .. } =
-        open(host, path, None).await?;
+        open(host, path).await?;
     let unhealed = "its replica has lost saved writes, and has not caught up since";
     let damage = damage.or(store.loss().map(|_| unhealed.to_owned()));
     let mut contents = None;
@@ -116,7 +119,7 @@ pub async fn skip_terms(host: &Host, path: &Path) -> Result<(), StartError> {
 
 /// The mark is a vote for nobody.
 async fn mark(host: &Host, path: &Path, term_after: impl Fn(u64) -> u64) -> Result<(), StartError> {
-    let store = open(host, path, None).await?.store;
+    let store = open(host, path).await?.store;
     let term = term_after(highest_term(&store)?);
     vote_for_nobody(&store, term).await?;
     store.clear_loss().await?;
@@ -147,7 +150,8 @@ pub(crate) struct Opened {
 /// Opens a replica's own folder, in order to run.
 pub(crate) async fn open_own(host: &Host, config: &Config) -> Result<Opened, store::Error> {
     let began = Instant::now();
-    let mut opened = open(host, &config.folder, Some(owner(config))).await?;
+    let owner = Some(owner(config));
+    let mut opened = open_with(host, &config.folder, owner, OnLoss::RepairWhenWritten).await?;
     tracing::info!(took = ?began.elapsed(), "opened its folder");
     if config.is_rehearsal {
         crate::mark_rehearsal(host, &config.folder).await?;
@@ -180,12 +184,8 @@ fn owner(config: &Config) -> Vec<u8> {
     encode(&(config.running_group(), config.identity.public_key()))
 }
 
-pub(crate) async fn open(
-    host: &Host,
-    path: &Path,
-    owner: Option<Vec<u8>>,
-) -> Result<Opened, store::Error> {
-    open_with(host, path, owner, OnLoss::Repair).await
+pub(crate) async fn open(host: &Host, path: &Path) -> Result<Opened, store::Error> {
+    open_with(host, path, None, OnLoss::Repair).await
 }
 
 pub(crate) async fn open_with(

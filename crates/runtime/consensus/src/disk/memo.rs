@@ -10,10 +10,13 @@
 //! What it says of its owner's own seat may be a claim that nobody accepted, as when a newcomer's
 //! proposal never ran. So it names that owner, and any other replica leaves that part out.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::tls::PublicKey;
 use host::{Folder, Host};
 use store::Header;
+use tokio::time::sleep;
 
 use crate::format::{Incarnation, Incarnations, decode, encode};
 use crate::{Config, Member, SEATS, Seat};
@@ -24,6 +27,8 @@ pub const FILE: &str = "holders";
 /// alone, so a copy of the folder must leave it out.
 pub const RETIRED: &str = "retired";
 const VERSION: u32 = 3;
+/// How many seconds a start waits for a read error to pass. Without its memo, a folder counts as old.
+const READ_RETRIES: u32 = 5;
 
 /// The seat and identity of the replica that wrote a memo.
 type Owner = (Seat, PublicKey);
@@ -142,15 +147,32 @@ impl Memo {
 
 /// The memo in `folder`, unless the file is missing or damaged. Blocks.
 pub(crate) fn read(folder: &dyn Folder) -> Result<Option<Stored>, store::Error> {
-    match folder.read(FILE).map_err(store::Error::from) {
-        Ok(Some(bytes)) => Stored::from_file(&bytes),
-        Ok(None) | Err(store::Error::Damaged(_)) => Ok(None),
-        Err(error) => Err(error),
+    match try_read(folder) {
+        Err(store::Error::Unreadable(_)) => Ok(None),
+        read => read,
     }
+}
+
+fn try_read(folder: &dyn Folder) -> Result<Option<Stored>, store::Error> {
+    folder.read(FILE)?.map_or(Ok(None), |bytes| Stored::from_file(&bytes))
 }
 
 /// What an earlier start knew. A damaged memo says nothing, and its replica rejoins.
 pub(crate) async fn recall(host: &Host, config: &Config) -> Result<Memo, store::Error> {
+    for _ in 0..READ_RETRIES {
+        match recall_with(host, config, try_read).await {
+            Err(store::Error::Unreadable(_)) => sleep(Duration::from_secs(1)).await,
+            recalled => return recalled,
+        }
+    }
+    recall_with(host, config, read).await
+}
+
+async fn recall_with(
+    host: &Host,
+    config: &Config,
+    read: fn(&dyn Folder) -> Result<Option<Stored>, store::Error>,
+) -> Result<Memo, store::Error> {
     let (disk, config) = (host.disk.clone(), config.clone());
     let recalled = host.compute(move || {
         let folder = disk.folder(&config.folder)?;

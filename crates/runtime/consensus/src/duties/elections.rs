@@ -6,19 +6,22 @@ use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use openraft::raft::TransferLeaderRequest;
+use store::Store;
 use tokio::time::{Instant, sleep_until};
 
 use super::checks;
 use crate::Seat;
+use crate::disk::folder;
 use crate::format::NOBODY;
 use crate::leadership::{Action, Event, Fault, Observation};
 use crate::net::Traffic;
 use crate::net::protocol::Request;
 use crate::node::Node;
 use crate::raft::Raft;
+use crate::recovery::rollback;
 
 /// Runs for as long as Raft does. The replica `began` to load its state before that.
-pub(crate) async fn run(node: &Node, raft: &Raft, began: Instant) {
+pub(crate) async fn run(node: &Node, store: &Store, raft: &Raft, began: Instant) {
     node.note(Event::Started { began });
     let (mut status, mut won) = (node.role.watch(), None);
     let mut calls = FuturesUnordered::new();
@@ -35,7 +38,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft, began: Instant) {
                     tracing::info!(leader, "the leader has hung up or fallen silent");
                     node.role.lost(leader);
                 }
-                Action::Stand if standing.is_terminated() => standing.set(stand(raft).fuse()),
+                Action::Stand if standing.is_terminated() => {
+                    standing.set(stand(node, store, raft).fuse())
+                }
                 // The last attempt still waits for the disk.
                 Action::Stand => {}
                 Action::StepDown { term, successor, fault } => {
@@ -92,7 +97,10 @@ fn observe(node: &Node) -> Observation {
 }
 
 /// Asks for pre-votes, and for votes if a majority grants them.
-async fn stand(raft: &Raft) {
+async fn stand(node: &Node, store: &Store, raft: &Raft) {
+    if rollback::must_defer(node, folder::last(store)).await {
+        return;
+    }
     release_lease(raft).await;
     if !raft.is_leader() {
         return drop(raft.trigger().elect(true).await);

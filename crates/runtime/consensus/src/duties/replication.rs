@@ -108,6 +108,7 @@ impl Client {
     ) -> RpcResult<AppendResult<Types>> {
         let answer = answer.ok().filter(|_| !self.node.roster.is_superseded());
         let Some(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
+        self.node.caution.in_step();
         self.node.note(Event::Acknowledged { by: self.seat, bytes });
         Ok(result.into())
     }

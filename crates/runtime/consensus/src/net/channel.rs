@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::protocol::{ActiveVersion, Request, Response, ServerFrame};
 use super::roster::{Greetings, Roster, denied};
-use super::{FRAME_BYTES_MAX, PATIENCE};
+use super::{Caution, FRAME_BYTES_MAX, PATIENCE};
 use crate::format::{decode, encode};
 use crate::{Member, SEATS, Seat};
 
@@ -58,13 +58,14 @@ pub(crate) struct Peers {
 
 impl Peers {
     /// The channels work for as long as the returned tasks live.
-    pub fn dial(host: &host::Host, roster: &Roster) -> (Self, JoinSet<()>) {
+    pub fn dial(host: &host::Host, roster: &Roster, caution: &Caution) -> (Self, JoinSet<()>) {
         let mut tasks = JoinSet::new();
         let others = (0..SEATS as Seat).filter(|&seat| seat != roster.seat());
         let channels = others.map(|seat| {
             let kinds = TRAFFIC.map(|traffic| {
                 let (sender, calls) = mpsc::channel(QUEUE_CALLS_MAX);
-                let channel = Channel { host: host.clone(), roster: roster.clone(), seat, traffic };
+                let (host, roster, caution) = (host.clone(), roster.clone(), caution.clone());
+                let channel = Channel { host, roster, caution, seat, traffic };
                 tasks.spawn(channel.run(calls));
                 sender
             });
@@ -108,6 +109,7 @@ type Unanswered = Mutex<BTreeMap<u64, oneshot::Sender<Response>>>;
 struct Channel {
     host: host::Host,
     roster: Roster,
+    caution: Caution,
     seat: Seat,
     traffic: Traffic,
 }
@@ -173,6 +175,7 @@ impl Channel {
         };
         let (reader, mut writer) =
             frame::split(timeout(PATIENCE, connect).await??, FRAME_BYTES_MAX);
+        self.caution.connected();
         let mut greetings = self.roster.greetings();
         writer.send(&encode(&greetings.current())).await?;
         let unanswered = Unanswered::default();

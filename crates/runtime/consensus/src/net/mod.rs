@@ -3,6 +3,7 @@
 //! Each replica dials each other one once for each [`Traffic`]. A connection carries any number of
 //! requests at once, and delivers them in order.
 
+mod caution;
 mod channel;
 pub(crate) mod health;
 pub(crate) mod protocol;
@@ -12,6 +13,7 @@ mod tally;
 
 use std::time::Duration;
 
+pub(crate) use caution::Caution;
 pub(crate) use channel::{NoAnswer, Peers, Traffic};
 pub(crate) use tally::Tally;
 

@@ -21,7 +21,7 @@ use crate::disk::SyncTime;
 use crate::disk::memo::Memo;
 use crate::leadership::{Event, Leadership};
 use crate::net::roster::Roster;
-use crate::net::{Peers, Tally};
+use crate::net::{Caution, Peers, Tally};
 use crate::raft::Role;
 use crate::{Config, Progress, Seat};
 
@@ -43,6 +43,7 @@ pub(crate) struct Node {
     pub step_sooner: Notify,
     pub sync_time: SyncTime,
     pub signs: Signs,
+    pub caution: Caution,
     pub tally: Mutex<Tally>,
     pub notes: mpsc::Sender<Note>,
     /// Writes this replica's own cuts.
@@ -80,7 +81,8 @@ impl Node {
     ) -> (Arc<Self>, JoinSet<()>) {
         let config = Arc::new(config);
         let roster = Roster::new(config.clone(), recalled);
-        let (peers, channels) = Peers::dial(&host, &roster);
+        let caution = Caution::default();
+        let (peers, channels) = Peers::dial(&host, &roster, &caution);
         let leadership = Leadership::new(
             config.seat,
             config.tuning.silence,
@@ -95,6 +97,7 @@ impl Node {
             step_sooner: Notify::new(),
             sync_time: SyncTime::default(),
             signs: Signs::default(),
+            caution,
             tally: Mutex::default(),
             notes,
             snapshots: host.worker("snapshot", ()),

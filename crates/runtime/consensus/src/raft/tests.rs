@@ -30,7 +30,7 @@ impl StateMachine for Stateless {
 impl StoreBuilder<Types, Log, State> for World {
     async fn build(&self) -> Result<((), Log, State), StorageError<Types>> {
         let host = self.machine("suite").start();
-        let store = folder::open(&host, "data".as_ref(), None).await.unwrap().store;
+        let store = folder::open(&host, "data".as_ref()).await.unwrap().store;
         let role = Arc::new(Role::new(0));
         let log = Log {
             store: store.clone(),

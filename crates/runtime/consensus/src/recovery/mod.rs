@@ -2,4 +2,6 @@
 
 mod fencing;
 pub(crate) mod lineage;
+pub(crate) mod read_errors;
 pub(crate) mod rejoin;
+pub(crate) mod rollback;

@@ -227,7 +227,12 @@ pub(crate) async fn adopt(service: &Service, floor: Floor) -> io::Result<()> {
         service.store.note_loss().await?;
     }
     folder::enter_term(&service.store, service.node.config.seat, floor.term).await?;
-    witness(service, floor).await
+    witness(service, floor).await?;
+    // Files that could not be read have only now been set aside.
+    if let Some(files) = service.store.loss() {
+        *service.node.loss.lock() = Some(files);
+    }
+    Ok(())
 }
 
 async fn witness(service: &Service, floor: Floor) -> io::Result<()> {

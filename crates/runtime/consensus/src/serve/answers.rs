@@ -15,7 +15,7 @@ use crate::leadership::Event;
 use crate::net::Traffic;
 use crate::net::protocol::{Append, Candidacy, Request, Response, TransferStep};
 use crate::raft::Raft;
-use crate::recovery::{lineage, rejoin};
+use crate::recovery::{lineage, rejoin, rollback};
 use crate::service::{Caller, Service};
 use crate::snapshots::shortcut;
 use crate::{Note, Position, Seat, Status};
@@ -130,6 +130,9 @@ impl Service {
         }
         let _unanswered = node.signs.appending();
         let result = raft.append_entries(append.try_into().ok()?).await.ok()?;
+        if result.is_ok() {
+            node.caution.in_step();
+        }
         Some(Response::Appended(result.into()))
     }
 
@@ -139,6 +142,10 @@ impl Service {
 
     async fn pre_vote(&self, raft: &Raft, candidacy: Candidacy) -> Option<Response> {
         if self.is_loyal() || candidacy.last < self.floor() {
+            return None;
+        }
+        // A leader may be heard while the peers are asked.
+        if rollback::must_defer(&self.node, candidacy.last).await || self.is_loyal() {
             return None;
         }
         elections::release_lease(raft).await;

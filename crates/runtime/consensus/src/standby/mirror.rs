@@ -51,7 +51,9 @@ pub enum Fault {
 impl From<store::Error> for Fault {
     fn from(error: store::Error) -> Self {
         match error {
-            store::Error::Damaged(damage) => Self::Damaged(damage),
+            store::Error::Damaged(damage) | store::Error::Unreadable(damage) => {
+                Self::Damaged(damage)
+            }
             error => Self::Fatal(error.into()),
         }
     }

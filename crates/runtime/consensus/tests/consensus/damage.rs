@@ -1,8 +1,9 @@
 //! Replicas that know that their disks have lost writes do not outvote those writes.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use tidewater_consensus::{Readiness, Seat, override_doubt, skip_terms};
+use host::simulated::Machine;
+use tidewater_consensus::{Readiness, Seat, has_skipped, override_doubt, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
@@ -167,5 +168,76 @@ async fn a_file_that_cannot_be_read_heals_like_one_with_a_flipped_bit() {
         group.machine(2).make_unreadable(&path);
         group.start(2).await;
         group.settle(&["first"]).await;
+    }
+}
+
+/// Cuts the power, and makes the first `seats` unable to read the files whose paths start so.
+fn fail_reads(group: &mut Group, seats: Seat, prefix: &str) -> Vec<(Machine, PathBuf)> {
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    let mut files = Vec::new();
+    for machine in (0..seats).map(|seat| group.machine(seat)) {
+        let paths = machine.disk_image().into_keys();
+        for path in paths.filter(|path| path.to_str().unwrap().starts_with(prefix)) {
+            machine.make_unreadable(&path);
+            files.push((machine.clone(), path));
+        }
+    }
+    files
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_error_that_passes_costs_a_majority_nothing() {
+    for prefix in ["data/snapshot", "data/snapshot-part-", "data/log-"] {
+        for seats in [3, 5] {
+            let (mut group, blocks) = stopped_group().await;
+            let files = fail_reads(&mut group, seats, prefix);
+            for _start in 0..2 {
+                start_all(&mut group).await;
+                group.assert_leaderless(&ALL).await;
+            }
+            for (machine, path) in files {
+                assert!(machine.disk_image().contains_key(&path), "{path:?} was given up");
+                machine.make_readable(&path);
+            }
+            group.settle(&blocks).await;
+            assert!(!has_skipped(0, group.status(0).term));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_brief_one_in_the_file_of_holders() {
+    let (mut group, blocks) = stopped_group().await;
+    let files = fail_reads(&mut group, 3, "data/holders");
+    let pass = async {
+        sleep(ms(3_000)).await;
+        files.iter().for_each(|(machine, path)| machine.make_readable(path));
+    };
+    tokio::join!(start_all(&mut group), pass);
+    group.settle(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_override_gives_up_a_majority_that_stays_unreadable() {
+    let (mut group, blocks) = stopped_group().await;
+    fail_reads(&mut group, 3, "data/snapshot");
+    let hosts = start_all(&mut group).await;
+    group.assert_leaderless(&ALL).await;
+    assert!(group.consensus(0).loss().is_some());
+    hosts.iter().for_each(|host| assert!(override_doubt(host, FOLDER.as_ref()).unwrap()));
+    group.settle(&blocks).await;
+    assert!(group.machine(0).disk_image().contains_key(Path::new("data/damaged-snapshot")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copies_do_not_end_the_wait_of_empty_disks() {
+    let (mut group, _) = stopped_group().await;
+    let old = ALL.map(|seat| group.machine(seat).disk_image());
+    start_all(&mut group).await;
+    group.commit("saved").await;
+    for disks in [Default::default(), old] {
+        (0..).zip(&disks).for_each(|(seat, disk)| group.machine(seat).restore_disk(disk));
+        start_all(&mut group).await;
+        group.assert_leaderless(&ALL).await;
     }
 }

@@ -401,3 +401,20 @@ async fn a_successor_takes_over_once_its_slow_disk_has_the_last_block() {
         }
     }
 }
+
+/// A known issue: the first rounds of voting are given too little time for the disks.
+#[tokio::test(start_paused = true)]
+#[should_panic = "it took several elections"]
+async fn on_slow_disks_a_restart_of_all_five_costs_at_most_two_elections() {
+    for seed in 0..8 {
+        let mut group = Group::new(seed).await;
+        let term = group.status(0).term;
+        (0..5).for_each(|seat| group.kill(seat));
+        for seat in 0..5 {
+            group.start(seat).await;
+        }
+        group.machines.iter().for_each(|machine| machine.set_job_delay(ms(1_000)..ms(1_001)));
+        let terms = group.status(group.leader().await).term - term;
+        assert!(terms <= 2, "it took several elections: {terms}");
+    }
+}

@@ -143,11 +143,8 @@ async fn cold_start(group: &mut Group) {
         .await;
 }
 
-/// A known limit: b, d and e see what they would if a and c had crashed before the block was proposed.
-#[tokio::test(start_paused = true)]
-#[should_panic = "elected without an acknowledged block"]
-async fn a_machine_that_is_restored_with_its_memory_does_not_pass_for_sound() {
-    let (mut group, [a, b, c, d, e]) = patient_group().await;
+/// Has a, b and c save a block. Then b goes back to before it, with its witness, and `gone` are cut off.
+async fn restore_with_memory(group: &mut Group, [a, b, _, d, e]: [u8; 5], gone: &[u8]) {
     group.kill(b);
     let (host, disk) = (group.start(b).await, group.machine(b).disk_image());
     let witnesses = host.disk.witness_folder(FOLDER.as_ref()).unwrap();
@@ -156,13 +153,48 @@ async fn a_machine_that_is_restored_with_its_memory_does_not_pass_for_sound() {
     group.cut(a, &[d, e]);
     group.commit("saved").await;
 
-    group.isolate(&[a, c]);
+    group.isolate(gone);
     group.kill(b);
     group.machine(b).restore_disk(&disk);
     let host = group.machine(b).start();
     host.disk.witness_folder(FOLDER.as_ref()).unwrap().replace(&name, &witness).unwrap();
     group.start_on(b, host).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_is_restored_with_its_memory_loses_no_block_while_another_holder_answers() {
+    for seed in 0..16 {
+        let mut group = Group::new(seed).await;
+        let mut cast = group.cast().await;
+        cast[1..].rotate_left(seed as usize % 4);
+        restore_with_memory(&mut group, cast, &cast[..1]).await;
+        group.power_off(cast[0]);
+        group.settle(&["first", "saved"]).await;
+    }
+}
+
+/// A known limit: b, d and e see what they would if a and c had crashed before the block was proposed.
+#[tokio::test(start_paused = true)]
+#[should_panic = "elected without an acknowledged block"]
+async fn a_machine_that_is_restored_with_its_memory_does_not_pass_for_sound() {
+    let (mut group, cast @ [a, b, c, d, e]) = patient_group().await;
+    restore_with_memory(&mut group, cast, &[a, c]).await;
     group.assert_leaderless(&[b, d, e]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_log_that_cannot_win_holds_up_an_election_only_for_seconds() {
+    let mut group = Group::new(1).await;
+    let [a, b, c, d, e] = group.cast().await;
+    group.cut(a, &[b, d, e]);
+    group.propose(a, "unsaved");
+    sleep(ms(20)).await;
+    group.power_off(a);
+    group.cut(c, &[d, e]);
+    group.kill(b);
+    group.start(b).await;
+    sleep(ms(6_000)).await;
+    assert!(group.leading(&[b, d, e]).is_some());
 }
 
 /// A known limit: every machine is as it would be had the power failed before the block was proposed.

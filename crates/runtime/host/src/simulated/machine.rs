@@ -164,7 +164,12 @@ impl Machine {
 
     /// Makes every read of a file fail, as a bad sector does.
     pub fn make_unreadable(&self, file: &Path) {
-        self.0.disk.lock().make_unreadable(file);
+        self.0.disk.lock().set_unreadable(file, true);
+    }
+
+    /// Ends [`make_unreadable`](Self::make_unreadable).
+    pub fn make_readable(&self, file: &Path) {
+        self.0.disk.lock().set_unreadable(file, false);
     }
 
     /// Lets the disk take `changes` more writes, syncs or changes of name, and then fail.

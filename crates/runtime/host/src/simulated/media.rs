@@ -132,9 +132,9 @@ impl Media {
         }
     }
 
-    pub(super) fn make_unreadable(&self, path: &Path) {
+    pub(super) fn set_unreadable(&self, path: &Path, is_unreadable: bool) {
         let (folder, name) = split(path);
-        self.folders[folder].names[name].lock().is_unreadable = true;
+        self.folders[folder].names[name].lock().is_unreadable = is_unreadable;
     }
 
     pub(super) fn unlock_all(&mut self) {

@@ -86,11 +86,11 @@ impl<R: Rules> Executor<R> {
         self.cutter.runner = self.runner.insert(runner.clone()).clone();
         let outputs = &self.outputs;
         let is_disowned = outputs.diverged.load(Relaxed) || outputs.given_up.load(Relaxed);
-        let last = *ledger.last();
+        let (last, restores) = (*ledger.last(), ledger.restores().to_vec());
         // One computes, and the other mostly waits for the disk.
         std::thread::scope(|scope| {
             scope.spawn(|| ledger.prepare());
-            outputs.history.reopen(last, !is_disowned);
+            outputs.history.reopen(last, &restores, !is_disowned);
         });
         (outputs.publish)(Progress::Restored(ledger.last().number));
         outputs.replicas.send_replace(ledger.replicas().to_vec());

@@ -115,8 +115,8 @@ pub enum Progress {
 /// What is kept about past blocks. Snapshots must stay in step with it.
 pub trait History: Send + Sync {
     /// Continues from a state that was loaded at block `last`, with what is kept up to there if
-    /// that is to be `trusted`. It blocks.
-    fn reopen(&self, last: BlockInfo, trusted: bool);
+    /// that is to be `trusted`, and none of the state's `restores` gave it up. It blocks.
+    fn reopen(&self, last: BlockInfo, restores: &[wire::Restore], trusted: bool);
 
     /// Makes sure that what is kept now is never trusted again, even after a restart.
     fn disown(&self) -> BoxFuture<'static, std::io::Result<()>>;

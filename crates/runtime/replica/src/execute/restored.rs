@@ -7,16 +7,19 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use host::{File, Folder, Host};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 use wire::{BlockInfo, Refusal};
 
 use super::exports::{Order, Pages};
 
 const NAME: &str = "restored-state";
 const DRAFT: &str = "restored-state.draft";
+const RETRY_REST: Duration = Duration::from_secs(1);
 
 pub enum Job {
     /// The export comes once its rows have been copied.
@@ -24,38 +27,68 @@ pub enum Job {
     Read(Order),
 }
 
-/// Does the jobs in order, so a reader waits for an export that is still being written.
+/// Does the jobs in order, so a reader waits for an export that is still being written. One that the
+/// disk refuses stays in memory, and is tried again.
 pub async fn keep(host: Host, folder: PathBuf, mut jobs: mpsc::UnboundedReceiver<Job>) {
-    while let Some(job) = jobs.recv().await {
+    let (mut unwritten, mut due) = (None, Instant::now());
+    loop {
+        let job = tokio::select! {
+            biased;
+            () = sleep_until(due), if unwritten.is_some() => None,
+            Some(job) = jobs.recv() => Some(job),
+            else => return,
+        };
         let (disk, folder) = (host.disk.clone(), folder.clone());
         let (folder, worker) = (move || disk.folder(&folder), host.worker("export", ()));
-        match job {
-            Job::Write(exported) => {
+        let is_retry = job.is_none();
+        let parts = match job {
+            None => unwritten.take(),
+            Some(Job::Write(exported)) => {
                 let Ok((at, pages)) = exported.await else { continue };
-                if let Err(error) = worker.run(move |()| write(&*folder()?, at, pages)).await {
-                    tracing::error!(%error, "cannot keep the restored state for the audit");
-                }
+                worker.run(move |()| parts_of(at, pages)).await
             }
-            Job::Read(order) => {
-                if let Ok((at, pages)) = worker.run(move |()| open(&*folder()?)).await {
+            Some(Job::Read(order)) => {
+                if unwritten.is_none()
+                    && let Ok((at, pages)) = worker.run(move |()| open(&*folder()?)).await
+                {
                     order.answer(at, Box::new(pages));
                 }
+                continue;
             }
-        }
+        };
+        let writing = worker.run(move |()| {
+            let parts: Vec<_> = parts?;
+            let error = folder().and_then(|folder| write(&*folder, &parts)).err()?;
+            if !is_retry {
+                tracing::error!(%error, "cannot keep the restored state for the audit just now");
+            }
+            Some(parts)
+        });
+        unwritten = writing.await;
+        due = Instant::now() + RETRY_REST;
     }
 }
 
-fn write(folder: &dyn Folder, at: BlockInfo, pages: Pages) -> io::Result<()> {
-    let (file, mut end) = (folder.create(DRAFT)?, 0);
+/// The file's contents. Blocks.
+fn parts_of(at: BlockInfo, pages: Pages) -> Option<Vec<Vec<u8>>> {
     let head = [Ok(Bytes::from(wire::encode(&at)))];
-    let written =
-        head.into_iter().chain(pages.rest).chain([Ok(Bytes::new())]).try_for_each(|part| {
-            let framed = wire::encode(&part.map_err(io::Error::other)?);
-            file.write_at(end, &framed)?;
-            end += framed.len() as u64;
-            // The log's syncs would queue behind one large sync.
-            file.sync()
-        });
+    let parts = head.into_iter().chain(pages.rest).chain([Ok(Bytes::new())]);
+    let framed: Result<_, Refusal> = parts.map(|part| Ok(wire::encode(&part?))).collect();
+    framed.inspect_err(|error| tracing::error!(%error, "cannot export the restored state")).ok()
+}
+
+fn write(folder: &dyn Folder, parts: &[Vec<u8>]) -> io::Result<()> {
+    // Each try would otherwise fill the disk, which the log may share.
+    if folder.free_bytes()? < parts.iter().map(|part| part.len() as u64).sum() {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    let (file, mut end) = (folder.create(DRAFT)?, 0);
+    let written = parts.iter().try_for_each(|part| {
+        file.write_at(end, part)?;
+        end += part.len() as u64;
+        // The log's syncs would queue behind one large sync.
+        file.sync()
+    });
     written.inspect_err(|_| drop(folder.remove(DRAFT)))?;
     folder.rename(DRAFT, NAME)?;
     folder.sync()

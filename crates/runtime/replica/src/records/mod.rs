@@ -26,13 +26,13 @@ use host::{Disk, Host, Worker};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
-use wire::{BlockInfo, Refusal, Stamp};
+use wire::{BlockInfo, Refusal, Restore, Stamp};
 
 use large::LargeRecords;
 pub use shelf::Bookmark;
 use shelf::{Contents, Shelf};
 use summaries::{Held, Summaries};
-use taint::Taint;
+use taint::{Ancestry, Taint};
 
 use crate::Config;
 use crate::execute::{Executed, History};
@@ -96,6 +96,7 @@ struct Scribe {
     /// The block that the shelf is opened at again after a failure. `None` before the first state.
     last: Option<u64>,
     taint: Taint,
+    ancestry: Ancestry,
     closed: bool,
     hasher: EffectsHasher,
     /// Where each record is encoded.
@@ -130,6 +131,7 @@ impl Archive {
                 shelf: None,
                 last: None,
                 taint: Taint::None,
+                ancestry: Ancestry::default(),
                 closed: false,
                 hasher,
                 record: vec![],
@@ -253,12 +255,17 @@ impl Archive {
         })
     }
 
-    fn open(&self, last: u64, taint: &mut Taint) -> io::Result<Shelf> {
-        if *taint == Taint::IfNoted {
-            let is_noted = taint::is_noted(&*self.disk.folder(&self.data)?)?;
-            *taint = if is_noted { Taint::Certain } else { Taint::None };
-        }
+    fn open(&self, last: u64, Scribe { taint, ancestry, .. }: &mut Scribe) -> io::Result<Shelf> {
         let mut shelf = Shelf::open(self.disk.folder(&self.path)?, self.bytes_max, last)?;
+        if *taint == Taint::Unknown {
+            let data = self.disk.folder(&self.data)?;
+            // Their own snapshot would have shown this, but it may have been lost.
+            if shelf.contents().newest().is_some_and(|newest| ancestry.excludes(&newest)) {
+                tracing::warn!("the records are of blocks that the ledger went on without");
+                taint::note(&*data)?;
+            }
+            *taint = if taint::is_noted(&*data)? { Taint::Certain } else { Taint::None };
+        }
         if *taint == Taint::Certain {
             shelf.clear()?;
             let mut summariser = self.summariser.lock();
@@ -293,12 +300,12 @@ impl Archive {
         }
         let shelf = match (scribe.buffered, scribe.shelf.take()) {
             (Some((previous, last)), shelf) => {
-                let shelf = shelf.map_or_else(|| self.open(previous, &mut scribe.taint), Ok);
+                let shelf = shelf.map_or_else(|| self.open(previous, scribe), Ok);
                 shelf.and_then(|mut it| it.append(previous, last, &scribe.buffer).map(|()| it))
             }
             (None, Some(shelf)) => Ok(shelf),
             (None, None) => match scribe.last {
-                Some(last) => self.open(last, &mut scribe.taint),
+                Some(last) => self.open(last, scribe),
                 None => return Ok(()),
             },
         };
@@ -324,17 +331,18 @@ impl Archive {
 }
 
 impl History for Archive {
-    fn reopen(&self, at: BlockInfo, trusted: bool) {
+    fn reopen(&self, at: BlockInfo, restores: &[Restore], trusted: bool) {
         drop(self.sync());
         let last = at.number;
         self.summariser.lock().iter_mut().for_each(|it| it.restart(at));
         let mut scribe = self.scribe.lock();
         scribe.buffered = None;
         scribe.hasher.forget();
+        scribe.ancestry = Ancestry { last: at, restores: restores.to_vec() };
         scribe.last = Some(last);
-        scribe.taint = scribe.taint.max(if trusted { Taint::IfNoted } else { Taint::Certain });
+        scribe.taint = scribe.taint.max(if trusted { Taint::Unknown } else { Taint::Certain });
         if !scribe.closed {
-            let opened = self.open(last, &mut scribe.taint);
+            let opened = self.open(last, &mut scribe);
             drop(self.publish(&mut scribe, opened));
         }
     }

@@ -67,9 +67,11 @@ impl Shelf {
             }
             // A sync may have failed, in this process or an earlier one. That leaves bytes that
             // can be read, but that no later sync stores unless they are written again.
-            let mut kept = vec![0; end as usize];
-            file.read_at(0, &mut kept)?;
-            file.write_at(0, &kept)?;
+            if end > 0 {
+                let mut kept = vec![0; end as usize];
+                file.read_at(0, &mut kept)?;
+                file.write_at(0, &kept)?;
+            }
             file.sync()?;
             let goes_on = number == last && Format::of(&*file) == Some(Format::Current);
             shelf.appending = goes_on.then_some(file);
@@ -230,6 +232,14 @@ impl Contents {
     /// No record is held of this block, or of earlier ones.
     pub fn oldest(&self) -> u64 {
         self.segments.first().map_or(self.last, |segment| segment.after)
+    }
+
+    /// The newest record that can be read.
+    pub fn newest(&self) -> Option<wire::Record> {
+        self.segments.iter().rev().find_map(|&Segment { after, size }| {
+            let file = self.folder.open(&segment::name(after)).ok()?;
+            wire::decode(&segment::read(&*file, START, size, size).ok()?.last()?.bytes).ok()
+        })
     }
 
     pub fn bytes(&self) -> u64 {

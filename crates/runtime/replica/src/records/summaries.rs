@@ -54,7 +54,12 @@ impl Summaries {
 
     /// Opens them, without any past block `last`.
     fn open_through(&self, folder: Arc<dyn Folder>, last: u64) -> io::Result<Shelf> {
-        let shelf = Shelf::open(folder.clone(), 0, last_in(&*folder)?.unwrap_or(0))?;
+        let newest = match last_in(&*folder) {
+            // That file stays, in case the error passes, and a new one follows it.
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<host::Unreadable>()) => last,
+            newest => newest?.unwrap_or(0),
+        };
+        let shelf = Shelf::open(folder.clone(), 0, newest)?;
         if shelf.last() <= last {
             return Ok(shelf);
         }
@@ -197,19 +202,28 @@ mod tests {
     }
 
     #[test]
-    fn summaries_that_cannot_be_read_are_not_taken_for_an_empty_file() {
+    fn summaries_that_cannot_be_read_are_kept_and_stop_no_others() {
         let machine = host::simulated::World::stepped(1).machine("replica");
         let disk = machine.start().disk;
         let folder = disk.folder("summaries".as_ref()).unwrap();
-        let (mut shelf, mut stored) = (Shelf::open(folder.clone(), u64::MAX, 0).unwrap(), vec![]);
-        segment::put(&mut stored, 1, b"a summary");
-        shelf.append(0, 1, &stored).unwrap();
-        machine.make_unreadable(&PathBuf::from("summaries").join(segment::name(0)));
+        let append = |shelf: &mut Shelf, number| {
+            let (block, effects, mut stored) = Default::default();
+            segment::put(&mut stored, number, &encode(&Record { number, term: 1, block, effects }));
+            shelf.append(number - 1, number, &stored).unwrap();
+        };
+        let mut shelf = Shelf::open(folder, 0, 0).unwrap();
+        (1..=2).for_each(|number| append(&mut shelf, number));
+        let newest = PathBuf::from("summaries").join(segment::name(1));
+        machine.make_unreadable(&newest);
 
-        let records = Shelf::open(disk.folder("records".as_ref()).unwrap(), u64::MAX, 1).unwrap();
-        let added = Summaries::new(disk, "summaries".into(), None).add(&records.contents(), 1);
-        assert_eq!(folder.list().unwrap(), [segment::name(0)]);
-        assert!(added.is_err());
+        let mut records = Shelf::open(disk.folder("records".as_ref()).unwrap(), 0, 2).unwrap();
+        append(&mut records, 3);
+        let added = Summaries::new(disk, "summaries".into(), None).add(&records.contents(), 3);
+        let held = added.unwrap().contents;
+        let served = || [0, 1, 2].map(|after| first_after(&held, after).map(|it| it.number));
+        assert_eq!(served(), [Some(1), None, Some(3)]);
+        machine.make_readable(&newest);
+        assert_eq!(served(), [1, 2, 3].map(Some));
     }
 
     #[test]

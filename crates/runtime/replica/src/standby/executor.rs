@@ -53,7 +53,7 @@ pub async fn start<R: Rules>(
 struct NoHistory;
 
 impl History for NoHistory {
-    fn reopen(&self, _: BlockInfo, _: bool) {}
+    fn reopen(&self, _: BlockInfo, _: &[wire::Restore], _: bool) {}
 
     fn disown(&self) -> BoxFuture<'static, io::Result<()>> {
         Box::pin(async { Ok(()) })

@@ -289,7 +289,11 @@ async fn keep_verifying(
         sleep(VERIFYING_GAP.max(took * VERIFYING_GAP_TIMES)).await;
         let began = Instant::now();
         copy.mirror.verify().await?;
-        // A restore needs the link too.
+        // A restore needs the note and the link too.
+        let newest = *copy.synced.borrow();
+        if let Some((block, _)) = newest {
+            folder.note(copy.number, block).await?;
+        }
         folder.make_current(copy.number).await?;
         took = began.elapsed().min(VERIFYING_GAP);
     }

@@ -185,6 +185,8 @@ impl Rules for Notebook {
             Query::Holdings { owner } | Query::Account { account: owner } => {
                 Ok(counter(self.counters.get(owner).copied().unwrap_or(0)))
             }
+            // An export asks these, and takes any answer.
+            Query::Supply | Query::Totals { .. } => Ok(counter(0)),
             Query::Listings => {
                 let terms = self.terms.clone();
                 Ok(View::Listings(Listings {

@@ -360,17 +360,18 @@ async fn a_replica_that_is_stopping_takes_no_snapshot_over_records_that_it_drops
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn records_and_summaries_that_were_given_up_do_not_outlast_a_kill_during_the_rebuild() {
+async fn run_often(group: &Group, action: wire::Action) {
+    for _ in 0..300 {
+        group.run(&alice(), action.clone()).await;
+    }
+}
+
+/// A ledger that has gone on without 300 breaches, which seats 3 and 4 hold. Those two are down.
+async fn overridden_ledger() -> Group {
     let options = Options { records_bytes_max: 32 << 10, ..crate::frequent_snapshots() };
     let mut group = Group::start(&World::new(2), HOME, options).await;
     let backup = group.seats[0].machine.disk_image();
-    let run = async |group: &Group, action: wire::Action| {
-        for _ in 0..300 {
-            group.run(&alice(), action.clone()).await;
-        }
-    };
-    run(&group, crate::notebook::breach()).await;
+    run_often(&group, crate::notebook::breach()).await;
     group.seats.iter_mut().for_each(Seat::kill);
     for seat in &mut group.seats[..3] {
         seat.machine.restore_disk(&backup);
@@ -379,8 +380,21 @@ async fn records_and_summaries_that_were_given_up_do_not_outlast_a_kill_during_t
         pass(100).await;
         assert!(consensus::override_doubt(&host, "data".as_ref()).unwrap());
     }
-    run(&group, add(alice().public(), 1)).await;
+    run_often(&group, add(alice().public(), 1)).await;
+    group
+}
 
+#[tokio::test(start_paused = true)]
+async fn records_that_were_given_up_are_dropped_although_their_snapshot_is_damaged() {
+    let mut group = overridden_ledger().await;
+    group.seats[3].machine.flip_bit(Path::new("data/snapshot"), 8 * 20);
+    group.seats[3].start();
+    assert_serves_no_breach(&group).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_and_summaries_that_were_given_up_do_not_outlast_a_kill_during_the_rebuild() {
+    let mut group = overridden_ledger().await;
     group.isolate(3);
     let execution = Held::restart(&mut group.seats[3], "execute");
     pass(1_000).await;
@@ -389,7 +403,11 @@ async fn records_and_summaries_that_were_given_up_do_not_outlast_a_kill_during_t
     pass(5_000).await;
     group.seats[3].kill();
     group.seats[3].start();
-    run(&group, add(alice().public(), 1)).await;
+    assert_serves_no_breach(&group).await;
+}
+
+async fn assert_serves_no_breach(group: &Group) {
+    run_often(group, add(alice().public(), 1)).await;
     let (mut after, last) = (0, group.serving(3).await.executed.number);
     let restored = group.client.overview().await.unwrap().value.restores.last().map(|it| it.stamp);
     while after < last {
@@ -444,4 +462,24 @@ async fn records_go_on_after_their_files_are_deleted_or_emptied_under_a_running_
         assert!(matches!(first_after(&group, 1, 0).await, Err(Refusal::RecordsGone { .. })));
         assert!(group.metric(1, "record_failures_total").await > 0.0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_state_after_a_restore_is_kept_although_the_records_disk_is_full_for_a_while() {
+    let mut group = Group::home().await;
+    let (seat, volume) = (4, group.world.machine("volume"));
+    volume.fail_disk_after(0, DiskFault::Full);
+    group.seats.iter_mut().for_each(Seat::power_off);
+    for seat in &mut group.seats {
+        consensus::skip_terms(&seat.machine.start(), &seat.config.folder).await.unwrap();
+    }
+    group.seats[..seat].iter_mut().for_each(Seat::start);
+    restart_with_records_on(&mut group.seats[seat], &volume);
+    group.serving(seat).await;
+    pass(3_000).await;
+    let is_kept = || volume.disk_image().contains_key(Path::new("data/records/restored-state"));
+    assert!(!is_kept());
+    volume.mend_disk();
+    pass(3_000).await;
+    assert!(is_kept());
 }

@@ -624,3 +624,29 @@ async fn five_replicas_that_are_all_as_slow_keep_their_leader() {
     crawl(&group, 0..KEYS).await;
     assert_eq!(terms(&group).await, before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn whichever_paths_are_cut_a_ledger_that_commits_also_certifies() {
+    let paths = Vec::from_iter((0..5).flat_map(|from| (0..from).map(move |to| (from, to))));
+    let step = std::env::var("TOPOLOGY_STEP").map_or(97, |step| step.parse().unwrap());
+    let mut committing = 0;
+    for cuts in (0..1 << paths.len()).step_by(step) {
+        let mut group = Group::home().await;
+        let cut = paths.iter().enumerate().filter(|(bit, _)| cuts >> bit & 1 == 1);
+        cut.for_each(|(_, &(from, to))| cut_off(&group, from, &[to]));
+        let sum = async |name| {
+            let each = futures::future::join_all((0..5).map(|seat| group.metric(seat, name)));
+            each.await.into_iter().sum::<f64>()
+        };
+        pass(5_000).await;
+        let (blocks, certificates) = (sum("blocks_total").await, sum("certificates_total").await);
+        pass(2_000).await;
+        if sum("blocks_total").await > blocks {
+            committing += 1;
+            assert!(sum("certificates_total").await > certificates, "cuts {cuts:#b}");
+        }
+        group.seats.iter_mut().for_each(crate::group::Seat::kill);
+    }
+    assert!(committing > 0);
+    println!("{committing} topologies committed blocks");
+}

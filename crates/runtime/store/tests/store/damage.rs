@@ -255,3 +255,33 @@ async fn an_open_store_finds_every_flipped_bit_that_would_cost_a_start_anything(
     assert!(found > 100, "{found}");
     store.verify().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_to_a_deleted_segment_completes_only_once_that_is_written_back() {
+    let machine = machine(1);
+    let host = machine.start();
+    let (store, _) = Store::open(&host, "data".as_ref(), Default::default()).await.unwrap();
+    host.disk.folder("data".as_ref()).unwrap().remove("log-000000000001").unwrap();
+    append_each(&store, entries(1, 0..2)).await;
+    machine.power_off();
+    assert_eq!(read_all(&open(&machine).await.0).await, entries(1, 0..2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_other_deleted_file_is_written_back_within_a_second() {
+    let world = host::simulated::World::stepped(2);
+    let machine = world.machine("replica");
+    machine.restore_disk(&used_machine().await.disk_image());
+    let host = machine.start();
+    let (store, _) = Store::open(&host, "data".as_ref(), Default::default()).await.unwrap();
+    let folder = host.disk.folder("data".as_ref()).unwrap();
+    for name in folder.list().unwrap().iter().filter(|name| !name.starts_with("blank-")) {
+        folder.remove(name).unwrap();
+    }
+    world.advance_to(std::time::Duration::from_secs(1));
+    store.touch().await.unwrap();
+    // This queues behind the snapshot's files.
+    store.verify().await.unwrap();
+    machine.power_off();
+    assert!(holds_everything(&open(&machine).await.0).await);
+}

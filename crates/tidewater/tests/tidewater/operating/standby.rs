@@ -311,6 +311,12 @@ async fn a_standby_replaces_a_damaged_copy_and_neither_shows_nor_changes_one_tha
     assert_eq!(copies(rig, "standby"), ["copy-2", "copy-3"]);
 
     destroy_disks(rig, SALTMARSH);
+    // No new block comes to have the note written again. The last one could only mend it once.
+    let note = current.join("last-block.json");
+    for _ in 0..2 {
+        fs::write(&note, "?").unwrap();
+        becomes(true, async || fs::read(&note).unwrap() != b"?").await;
+    }
     standby.kill().await;
     let held = last_of(rig, "standby --out held").await;
     let (file, sound) = flip_a_bit_of(bob, &current);

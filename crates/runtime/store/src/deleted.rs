@@ -1,0 +1,21 @@
+//! Writes back the files that another program has deleted under a running store.
+//!
+//! An open file takes reads and writes after it has lost its name, but the next start would not find it.
+
+use std::io::ErrorKind;
+
+use host::{File, Folder};
+
+use crate::Result;
+
+/// Any other error, such as too many open files, says nothing about the name.
+pub(crate) fn is_deleted(folder: &dyn Folder, name: &str) -> bool {
+    folder.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// Durably makes `name` a copy of `file`. Blocks.
+pub(crate) fn write_back(folder: &dyn Folder, name: &str, file: &dyn File) -> Result<()> {
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(folder.replace(name, &bytes)?)
+}
