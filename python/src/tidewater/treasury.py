@@ -12,7 +12,7 @@ import aiohttp
 
 from .encoding import lien_parts
 from .errors import Refused, TidewaterError, Unreachable
-from .models import Collateral, Lien, LienWhereabouts, Model, Released, Seizure
+from .models import Collateral, LienWhereabouts, Model, Released, Seizure
 from .transport import Incomplete, read_json
 from .uptime import uptime
 from .values import Json
@@ -110,16 +110,13 @@ def select(collateral: Collateral, asset: int | None) -> list[LienWhereabouts]:
     return sorted(liens, key=lambda it: it.time_left or timedelta())
 
 
-async def extend_each(
-    liens: Sequence[str], extend: Callable[[str, float], Awaitable[Lien]], called: float
-) -> Outcomes[Lien]:
-    """Each ledger's by themselves, so that a silent one holds up no other."""
-    outcomes, by_ledger = Outcomes[Lien](), defaultdict(list)
-    for lien in liens:
-        by_ledger[lien_parts(lien)[0]].append(lien)
-    adding = (outcomes.add(it, extend, called, IN_FLIGHT_MAX) for it in by_ledger.values())
-    await asyncio.gather(*adding)
-    return outcomes
+def by_ledger(liens: Sequence[LienWhereabouts]) -> dict[int, list[str]]:
+    """The ids of those that their own ledgers list."""
+    grouped = defaultdict(list)
+    for it in liens:
+        if it.lien:
+            grouped[lien_parts(it.id)[0]].append(it.id)
+    return grouped
 
 
 async def release_each(
@@ -130,7 +127,16 @@ async def release_each(
 ) -> Outcomes[Released]:
     """One at a time, since what each seizes comes off the next one's `seize_max`."""
     outcomes, left = Outcomes[Released](), seize_max
-    unproven = {it.id for it in liens if it.in_flight and it.in_flight.locking}
+    # What the venue claimed of each lien that had a lock on its way.
+    unproven = {
+        it.id: it.claim.amount if it.claim else 0
+        for it in liens
+        if it.in_flight and it.in_flight.locking
+    }
+
+    def stays_locked(lien: str) -> Refused:
+        message = f"the venue has no proof yet of a lock on lien {lien}, so that stays locked"
+        return Refused({"code": "unavailable", "message": message}, True)
 
     async def send(lien: str, since: float) -> Released:
         nonlocal left
@@ -138,9 +144,10 @@ async def release_each(
             done = await release(lien, left, since)
         except Refused as refusal:
             if lien in unproven and refusal.code == "unknown_lien":
-                message = f"the venue has no proof of lien {lien} yet, so it stays locked"
-                raise Refused({"code": "unavailable", "message": message}, True) from refusal
+                raise stays_locked(lien) from refusal
             raise
+        if lien in unproven and done <= unproven[lien]:
+            outcomes.failed[lien] = stays_locked(lien)
         if left is not None:
             left = max(left - sum(it.value for it in done.seizures), Decimal(0))
         return done

@@ -4,10 +4,13 @@
 //! its own command: it first sends every earlier one that the present connection has not carried.
 //! A call that is not being polled therefore holds up no other.
 //!
+//! A gateway may still pass on a command whose call has ended. So such a command keeps its place
+//! until its deadline, and a new connection carries it ahead of later ones.
+//!
 //! Each copy of a cancel tells the leader which of its signer's earlier orders were shed.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -15,11 +18,11 @@ use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
-use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX};
+use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX, ShedOrder, Stamp};
 
 use crate::Connection;
 use crate::congestion::Trade;
-use crate::overtaking::{Cancel, Shed};
+use crate::overtaking::Cancel;
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<Queue>);
@@ -34,12 +37,21 @@ struct Queue {
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
-    shed: ShedOrders<Shed>,
+    shed: ShedOrders<Numbered>,
+    /// The deadlines and numbers of the commands that stay although their calls have ended.
+    abandoned: BTreeSet<(Stamp, u64)>,
+    /// What `last_number` was when a gateway last had a command run in time.
+    last_number_at_run: u64,
 }
+
+/// A shed order, with its place among the commands.
+type Numbered = (u64, ShedOrder);
 
 struct Queued {
     request: Bytes,
     trade: Option<Trade>,
+    /// The shed orders that it is to bar. They go back unless it gets a receipt.
+    taken: Vec<Numbered>,
     /// The answer to the latest copy, until its own call takes it.
     answer: Option<oneshot::Receiver<Response>>,
     /// The copies that were sent and may have entered the log.
@@ -61,12 +73,24 @@ pub(crate) struct Place<'a> {
     number: u64,
     signer: Key,
     is_cancel: bool,
+    /// Its deadline, if it goes to a gateway.
+    stays_until: Option<Stamp>,
 }
 
 impl Outbox {
     /// Notes an order that was shed before it could join.
-    pub fn note_shed(&self, signer: &Key, order: Shed) {
+    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
         self.0.lock().note_shed(signer, order);
+    }
+
+    pub fn drop_expired(&self, now: Stamp) {
+        let queue = &mut *self.0.lock();
+        while let Some(&(deadline, number)) = queue.abandoned.first()
+            && deadline < now
+        {
+            queue.abandoned.pop_first();
+            queue.commands.remove(&number);
+        }
     }
 
     /// Queues `request`, which submits `command`.
@@ -79,27 +103,39 @@ impl Outbox {
         let trade =
             (is_for_leader && matches!(command.action, Action::Trade { .. })).then(|| Trade {
                 signer: command.signer,
-                order: Shed::of(command),
+                order: ShedOrder::of(command),
                 overtaken: command
                     .action
                     .takes_orders_back()
                     .then(|| (Cancel::of(command), vec![])),
                 is_alone: signer.queued == 0,
             });
-        let queued = Queued { request, trade, answer: None, copies: 0, is_shed: false };
+        let queued =
+            Queued { request, trade, taken: vec![], answer: None, copies: 0, is_shed: false };
         queue.commands.insert(number, queued);
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
         if is_cancel {
             signer.last_cancel = number;
         }
-        Place { outbox: self, number, signer: command.signer, is_cancel }
+        let stays_until = (!is_for_leader).then_some(command.deadline);
+        Place { outbox: self, number, signer: command.signer, is_cancel, stays_until }
     }
 }
 
 impl Queue {
-    fn note_shed(&mut self, signer: &Key, order: Shed) {
+    fn note_shed(&mut self, signer: &Key, order: ShedOrder) {
         self.last_number += 1;
-        self.shed.add(&signer.0, self.last_number, order);
+        self.keep_shed(signer, (self.last_number, order));
+    }
+
+    fn keep_shed(&mut self, signer: &Key, (number, order): Numbered) {
+        self.shed.add(&signer.0, number, order.weight(), (number, order));
+    }
+
+    /// Leaves to its signer's next cancel whatever a command was to bar.
+    fn give_back(&mut self, place: &Place) {
+        let taken = self.commands.get_mut(&place.number).map(|it| std::mem::take(&mut it.taken));
+        taken.into_iter().flatten().rev().for_each(|it| self.keep_shed(&place.signer, it));
     }
 
     fn queued(&mut self, place: &Place) -> &mut Queued {
@@ -108,12 +144,14 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, number: u64, shed: &mut ShedOrders<Shed>, connection: &Connection) {
-        if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut self.trade {
-            let most = OVERTAKEN_MAX - orders.len();
-            orders.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(it)));
+    fn send(&mut self, number: u64, shed: &mut ShedOrders<Numbered>, connection: &Connection) {
+        let mut trade = self.trade.clone();
+        if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut trade {
+            let most = OVERTAKEN_MAX - self.taken.iter().map(|it| it.1.weight()).sum::<usize>();
+            self.taken.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(&it.1)));
+            orders.extend(self.taken.iter().map(|it| it.1.clone()));
         }
-        self.answer = Some(connection.submit_encoded(self.request.clone(), self.trade.clone()));
+        self.answer = Some(connection.submit_encoded(self.request.clone(), trade));
         self.copies += 1;
     }
 }
@@ -153,15 +191,27 @@ impl Place<'_> {
     /// It was shed. So its signer's next cancel must bar it, and whatever it was to bar itself.
     pub fn note_shed(&self) {
         let queue = &mut *self.outbox.0.lock();
-        let Some(Trade { order, overtaken, .. }) = queue.queued(self).trade.clone() else { return };
-        order.inspect(|it| queue.shed.add(&self.signer.0, self.number, *it));
-        let overtaken = overtaken.into_iter().flat_map(|(_, orders)| orders);
-        overtaken.rev().for_each(|it| queue.note_shed(&self.signer, it));
+        queue.give_back(self);
+        if let Some(order) = queue.queued(self).trade.as_ref().and_then(|it| it.order.clone()) {
+            queue.keep_shed(&self.signer, (self.number, order));
+        }
     }
 
-    /// The ledger says that no copy has run, or can.
-    pub fn none_ran(&self) {
-        self.outbox.0.lock().queued(self).copies = 0;
+    /// The ledger has given its final word, so no copy is in doubt.
+    pub fn settled(&self) {
+        let queue = &mut *self.outbox.0.lock();
+        let own = queue.queued(self);
+        (own.copies, own.taken) = (0, vec![]);
+    }
+
+    pub fn note_run(&self) {
+        let queue = &mut *self.outbox.0.lock();
+        queue.last_number_at_run = queue.last_number;
+    }
+
+    /// Whether any command has been answered in time since this one was submitted.
+    pub fn has_another_run(&self) -> bool {
+        self.outbox.0.lock().last_number_at_run >= self.number
     }
 
     pub fn may_have_run(&self) -> bool {
@@ -178,17 +228,27 @@ impl Place<'_> {
         !self.is_cancel && self.outbox.0.lock().signers[&self.signer].last_cancel > self.number
     }
 
-    /// Stops any further copy, and says whether an earlier one may have entered the log.
+    /// Says whether a copy may have entered the log. If none can have, no other is ever sent.
     pub fn leave(self) -> bool {
-        let removed = self.outbox.0.lock().commands.remove(&self.number);
-        removed.is_some_and(|it| it.copies > 0)
+        let queue = &mut *self.outbox.0.lock();
+        let in_doubt = queue.queued(&self).copies > 0;
+        if !in_doubt {
+            queue.give_back(&self);
+            queue.commands.remove(&self.number);
+        }
+        in_doubt
     }
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let queue = &mut *self.outbox.0.lock();
-        queue.commands.remove(&self.number);
+        queue.give_back(self);
+        let is_live = |it: &Queued| it.copies > 0 && !it.is_shed;
+        match self.stays_until.filter(|_| queue.commands.get(&self.number).is_some_and(is_live)) {
+            Some(deadline) => _ = queue.abandoned.insert((deadline, self.number)),
+            None => _ = queue.commands.remove(&self.number),
+        }
         if let Entry::Occupied(mut signer) = queue.signers.entry(self.signer) {
             signer.get_mut().queued -= 1;
             if signer.get().queued == 0 {

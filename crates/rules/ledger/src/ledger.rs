@@ -369,6 +369,9 @@ impl<R: Rules> Ledger<R> {
         if restored && self.version > Version::V1 {
             self.restore(&mut context, effects.previous);
         }
+        if let Some(from) = upgraded_from {
+            self.unite_keys(from);
+        }
         // A repair comes before the proofs, so that the rules never see messages of two epochs.
         let (verdicts, inbox);
         if self.version > Version::V1 {
@@ -680,7 +683,8 @@ impl<R: Rules> Ledger<R> {
         if self.gate.ledger != LedgerId::VENUE {
             return Err(Refusal::WrongLedger);
         }
-        let is_replica = self.replicas.iter().any(|it| it.identity == signer);
+        let is_replica = self.replicas.iter().any(|it| it.identity == signer)
+            || self.overtaken.was_just_replaced(signer);
         if is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
             self.overtaken.add(orders, self.last.stamp);
         } else if self.version.has(Change::OnlySignersRevoke) {
@@ -716,7 +720,7 @@ impl<R: Rules> Ledger<R> {
             }
             Operation::RewindLink { .. } => Err(Refusal::ProposalOutdated),
             Operation::SuspendLink { peer } => self.suspend(context, *peer),
-            Operation::RepairLink { repair } => self.repair(context, repair),
+            Operation::RepairLink { repair } => self.repair(context, repair, command),
             Operation::AddLedger { ledger, info } => self.add_ledger(*ledger, info),
             Operation::RetireLedger { ledger } => self.retire_ledger(*ledger),
             _ => return None,
@@ -738,6 +742,9 @@ impl<R: Rules> Ledger<R> {
             Refusal::unless(!self.changes.unseated.contains(&with.identity), cause)?;
             Arc::make_mut(&mut self.changes.unseated)
                 .extend((leaving != with.identity).then_some(leaving));
+        }
+        if self.version >= Version::V5 {
+            self.overtaken.note_replacement(leaving, self.last.stamp);
         }
         self.replicas = replicas;
         Ok(())

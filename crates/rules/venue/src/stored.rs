@@ -30,10 +30,12 @@ impl BorshSerialize for Venue {
         }
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
         if shared.version >= Version::V5 {
+            shared.keeps_lapsed_on.serialize(writer)?;
             (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
             (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
             (&treasury.settlement.sampling, &traders.queues.switches_in_outage)
                 .serialize(writer)?;
+            traders.queues.has_late_stops.serialize(writer)?;
         }
         Ok(())
     }
@@ -48,12 +50,14 @@ impl BorshDeserialize for Venue {
         let mut venue =
             Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
         if venue.shared.version >= Version::V5 {
+            venue.shared.keeps_lapsed_on = BorshDeserialize::deserialize_reader(reader)?;
             (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
                 BorshDeserialize::deserialize_reader(reader)?;
             (venue.shared.old_prices, venue.traders.queues.proceeds) =
                 BorshDeserialize::deserialize_reader(reader)?;
             (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
                 BorshDeserialize::deserialize_reader(reader)?;
+            venue.traders.queues.has_late_stops = bool::deserialize_reader(reader)?;
         }
         Ok(venue)
     }

@@ -190,12 +190,11 @@ impl Venue {
     }
 
     /// During a reported fall only a last seizure may be made. If the owner's claims in that asset
-    /// could pay all that is `owed` at the reported price, it takes enough of them for that.
+    /// could pay all that is owed at the reported price, it takes enough of them for that.
     pub(super) fn check_seizure_in_fall(
         &self,
         account: Key,
         (claim, seizure): (&Held, &Seizure),
-        owed: Wide,
         later: &[Event],
         out: &mut Findings,
     ) {
@@ -211,6 +210,9 @@ impl Venue {
         let book = self.book(account);
         let claims = book.claims.iter().filter(|it| it.asset == asset);
         let claimed: Wide = claims.map(|it| wide(it.amount)).sum();
+        // Paying it all would take more units than this share does, and so more credit.
+        let owed =
+            self.seizable_debt(account, claim, &Seizure { amount: claim.amount, ..*seizure });
         let needed = |value| self.units_to_raise(asset, value, reported);
         require!(
             out,
@@ -313,6 +315,14 @@ impl Venue {
             && unconfirmed.all(|(it, _)| it.asset != late.asset || it.id >= late.id)
     }
 
+    /// From version 5, no record is settled while its owner has an unconfirmed hold of that asset.
+    fn awaits_a_hold(&self, record: &HeldSeizure) -> bool {
+        let mut unconfirmed = self.book(record.account).seizures.iter();
+        self.version.has(Change::UnsureCashIsHeld)
+            && unconfirmed
+                .any(|(it, _)| (it.asset, it.reason) == (record.asset, SeizureReason::Held))
+    }
+
     /// A late result leaves nothing to hold.
     pub(super) fn confirm_held(&mut self, id: SeizureId, executed: bool) {
         let own = self.held.remove(id);
@@ -370,6 +380,12 @@ impl Venue {
         if !self.block.after_statement.contains_key(&home) || self.reported_fall(asset).is_some() {
             self.require_running("the settling of held units", out);
             self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
+            require!(
+                out,
+                !self.awaits_a_hold(&it),
+                UnbackedPayout,
+                "seizure {id} was settled while a hold for {account} was unconfirmed"
+            );
         }
         let [least, most] = [self.highest_accepted(asset), self.lowest_reported(asset)]
             .map(|price| self.units_to_keep(&it, price));
@@ -452,6 +468,7 @@ impl Venue {
         let due = self.held.by_id.values().find(|it| {
             self.doubts.of(Priced::Asset { asset: it.asset }).is_none()
                 && !self.seized_from.contains_key(&it.id)
+                && !self.awaits_a_hold(it)
         });
         let due = due.map(|it| (it.asset, wide(it.paid) + wide(it.amount)));
         let Some((asset, units)) = due.filter(|_| self.sweep.pause.is_none()) else {
