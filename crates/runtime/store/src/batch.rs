@@ -17,7 +17,7 @@ pub(crate) const HEADER_BYTES: usize = 48;
 
 /// Names one write and its whole history.
 ///
-/// Every start of a store draws a new salt, so two histories never share a mark even when they
+/// Every start of a store draws a new salt or a nonce, so two histories never share a mark even when they
 /// write the same records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Mark {
