@@ -220,9 +220,6 @@ impl Collateral {
                 false => holders.charge_command(lien.owner, lien.asset, now),
             }
         }
-        if lien.remaining == Amount::ZERO {
-            self.totals.moves.end(lien.id);
-        }
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });
         match why {
@@ -231,6 +228,9 @@ impl Collateral {
                 self.drop_keeper_if_empty(lien.owner, lien.asset);
             }
             _ => self.funds.unlock(context, lien.owner, lien.asset, amount),
+        }
+        if lien.remaining == Amount::ZERO {
+            self.refuse_waiting_move(context, &lien);
         }
     }
 }

@@ -122,6 +122,15 @@ impl Collateral {
         Ok(())
     }
 
+    /// Ends the move of a lien that has ended. The venue may have granted it, and then sends no refusal.
+    pub(crate) fn refuse_waiting_move(&mut self, context: &mut Context, ended: &Lien) {
+        let &Lien { id: lien, owner, .. } = ended;
+        if self.totals.moves.end(lien).is_some() && context.version.has(Change::MovesArrive) {
+            let refusal = Refusal::UnknownLien { lien };
+            context.emit(Event::ReleaseRefused { owner, lien, refusal });
+        }
+    }
+
     /// Passes on what has just been `dropped` from `lien`.
     pub(crate) fn finish_move(
         &mut self,

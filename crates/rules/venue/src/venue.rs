@@ -396,12 +396,16 @@ impl Venue {
     /// Runs a trader's command that is not a trade.
     pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {
         match action {
-            &Action::Release { lien, amount } => {
-                self.custody().release(context, signer, Release { lien, amount, seize_max: None })
-            }
-            &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => {
-                self.custody().release(context, signer, Release { lien, amount, seize_max })
-            }
+            &Action::Release { lien, amount } => self.custody().release(
+                context,
+                signer,
+                Release { lien, amount: amount.into(), seize_max: None },
+            ),
+            &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => self.custody().release(
+                context,
+                signer,
+                Release { lien, amount: amount.into(), seize_max },
+            ),
             &Action::PayDebt { lien, value } => {
                 self.custody().pay_debt(context, signer, lien, value)
             }

@@ -157,3 +157,15 @@ fn a_move_to_an_owner_that_has_since_reached_the_limit_of_liens_leaves_its_units
     world.prove([answer(true), Message::Drop { lien, amount: usd(60) }]);
     assert_eq!((world.holdings().liens.len(), held(&world, sub(1))), (50_000, [60, 40].map(usd)));
 }
+
+#[test]
+fn a_move_whose_lien_expires_before_the_answer_comes_is_refused() {
+    let (mut world, lien) = funded();
+    let answer = begin(&mut world, lien, sub(2), Some(HOUR));
+    world.home.wait(Span::hours(2));
+    let events = world.home.commit(vec![], vec![]).events;
+    let refusal = Refusal::UnknownLien { lien };
+    assert!(events.contains(&Event::ReleaseRefused { owner: sub(1), lien, refusal }));
+    world.prove([answer(true), Message::Drop { lien, amount: usd(60) }]);
+    assert_eq!([1, 2].map(|it| held(&world, sub(it))), [[100, 0].map(usd), [0, 0].map(usd)]);
+}

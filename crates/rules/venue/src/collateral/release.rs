@@ -1,6 +1,7 @@
 //! Releases. Upholds the venue's half of P3: what is owed is seized first, and the claim is cut in
 //! the block that issues the `Drop`. A refused release seizes nothing.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
     Amount, ClaimChange, Done, Key, LedgerId, LienId, Outcome, Rate, Refusal, SeizureReason, Usd,
@@ -25,10 +26,36 @@ const SEIZURES_MAX: u32 = 64;
 #[derive(Clone, Copy)]
 pub(crate) struct Release {
     pub lien: LienId,
-    /// `None` is all that can be spared.
-    pub amount: Option<Amount>,
+    pub amount: Wanted,
     /// The most that may be seized first.
     pub seize_max: Option<Usd>,
+}
+
+/// How much a release is for. Version 3 stores the first two in the same way.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Wanted {
+    /// All that can be spared.
+    Spare,
+    Exactly(Amount),
+    /// The same as `Spare`, but so much was added to the lien after the request, and stays.
+    SpareExcept(Amount),
+}
+
+impl From<Option<Amount>> for Wanted {
+    fn from(amount: Option<Amount>) -> Self {
+        amount.map_or(Self::Spare, Self::Exactly)
+    }
+}
+
+impl Wanted {
+    /// The same request, once a later top-up has `added` to its lien.
+    pub fn before_top_up(self, added: Amount) -> Self {
+        match self {
+            Self::Spare if added > Amount::ZERO => Self::SpareExcept(added),
+            Self::SpareExcept(kept) => Self::SpareExcept(Amount(kept.0.saturating_add(added.0))),
+            _ => self,
+        }
+    }
 }
 
 impl Custody<'_> {
@@ -39,7 +66,7 @@ impl Custody<'_> {
         release: Release,
     ) -> Outcome {
         let Release { lien, amount: wanted, seize_max } = release;
-        if wanted == Some(Amount::ZERO) {
+        if wanted == Wanted::Exactly(Amount::ZERO) {
             return Err(Refusal::out_of_range("amount"));
         }
         let claim @ (place, _) = self.owned_claim(context, owner, lien)?;
@@ -110,7 +137,7 @@ impl AccountRef<'_> {
         exposure: &Exposure,
         plan: &Plan,
         (place, mut left): (Place, Amount),
-        wanted: Option<Amount>,
+        wanted: Wanted,
     ) -> Result<Amount, Refusal> {
         let mut holdings = self.account.holdings.clone();
         let mut cash = exposure.net_cash(self.account.cash);
@@ -124,6 +151,14 @@ impl AccountRef<'_> {
         }
         let (required, engaged) = (self.withdrawal_margin(exposure), self.account.is_engaged());
         let recounted = self.credit_recounted_after(plan);
+        let (wanted, most) = match wanted {
+            Wanted::Spare => (None, left),
+            Wanted::Exactly(amount) => (Some(amount), left),
+            Wanted::SpareExcept(kept) => {
+                Refusal::unless(kept < left, "only a later top-up is left in the lien")?;
+                (None, left - kept)
+            }
+        };
         let amount = match wanted {
             Some(wanted) => wanted.min(left),
             None if recounted.is_some() => return Err(Refusal::PricesStale),
@@ -135,7 +170,7 @@ impl AccountRef<'_> {
                     return Err(Refusal::Backlogged);
                 }
                 // Asking for the least there is makes the check below say why nothing is spare.
-                self.spare_amount(&holdings, place, spare).max(Amount(1)).min(left)
+                self.spare_amount(&holdings, place, spare).max(Amount(1)).min(most)
             }
         };
         self.shared.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));

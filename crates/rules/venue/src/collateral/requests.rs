@@ -2,10 +2,11 @@
 //! refused. The rest run with the block's commands, after its losses, or once nothing is awaited.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use ledger::Context;
-use wire::{Amount, Done, Height, Key, LedgerId, LienId, Message, Refusal, Usd, Version};
+use wire::{Amount, Done, Event, Height, Key, LedgerId, LienId, Message, Refusal, Usd, Version};
 
-use super::release::Release;
+use super::release::{Release, Wanted};
 use crate::parts::{Shared, Traders, Treasury};
 use crate::scopes::{AccountRef, Custody};
 use crate::state::WARM_BATCH;
@@ -21,7 +22,7 @@ const RESUMED_MAX: usize = 256;
 struct HomeRelease {
     owner: Key,
     lien: LienId,
-    amount: Option<Amount>,
+    amount: Wanted,
     seize_max: Option<Usd>,
     kind: Kind,
 }
@@ -44,8 +45,67 @@ impl HomeReleases {
         self.0.insert(next, release);
     }
 
+    /// Returns a block's requests. All of its locks have been applied by now, so this tells each
+    /// request, new or waiting, of the top-ups that came after it in its lane.
+    fn read_inbox(&mut self, context: &Context, inbox: &[(LedgerId, Message)]) -> Vec<HomeRelease> {
+        let mut requests =
+            inbox.iter().filter_map(|(source, it)| request_in(*source, it)).peekable();
+        if !context.version.has(wire::Change::MovesArrive)
+            || self.0.is_empty() && requests.peek().is_none()
+        {
+            return requests.collect();
+        }
+        let (mut requests, mut later) = (vec![], TopUps::new(context));
+        for (source, message) in inbox.iter().rev() {
+            requests.extend(request_in(*source, message).map(|it| later.exclude_from(it)));
+            later.count(*source, message);
+        }
+        if !later.added.is_empty() {
+            let topped_up = self.iter().filter(|(_, it)| later.added.contains_key(&it.lien));
+            for (turn, request) in Vec::from_iter(topped_up) {
+                self.0.insert(turn, later.exclude_from(request));
+            }
+        }
+        requests.reverse();
+        requests
+    }
+
     fn iter(&self) -> impl Iterator<Item = (u64, HomeRelease)> {
         self.0.iter().map(|(turn, release)| (*turn, *release))
+    }
+}
+
+/// What the last messages of a block have added to each lien.
+struct TopUps {
+    added: HashMap<LienId, i128>,
+    /// What the whole block has sent back. The earliest lock gets the room, so this is of the latest.
+    returned: HashMap<LienId, i128>,
+}
+
+impl TopUps {
+    fn new(context: &Context) -> Self {
+        let mut returned = HashMap::default();
+        for event in context.events.iter() {
+            if let Event::LockReturned { claim, amount, .. } = event {
+                *returned.entry(claim.lien).or_default() += amount.wide();
+            }
+        }
+        Self { added: HashMap::default(), returned }
+    }
+
+    fn count(&mut self, source: LedgerId, message: &Message) {
+        if let Message::Locked { lien, added, .. } = *message
+            && lien.ledger == source
+        {
+            *self.added.entry(lien).or_default() += added.wide();
+        }
+    }
+
+    fn exclude_from(&self, request: HomeRelease) -> HomeRelease {
+        let [added, returned] =
+            [&self.added, &self.returned].map(|it| it.get(&request.lien).copied().unwrap_or(0));
+        let kept = Amount((added - returned).clamp(0, u64::MAX.into()) as u64);
+        HomeRelease { amount: request.amount.before_top_up(kept), ..request }
     }
 }
 
@@ -56,6 +116,7 @@ impl Custody<'_> {
         inbox: &[(LedgerId, Message)],
         rechecked: bool,
     ) {
+        let requests = self.treasury.home_releases.read_inbox(context, inbox);
         self.refuse_late_home_releases(context);
         let is_due = |it: &Self| it.treasury.has_home_releases_due(it.shared, it.traders);
         for _ in 0..RESUMED_MAX {
@@ -68,8 +129,6 @@ impl Custody<'_> {
         if rechecked && self.shared.permits().release && !is_due(self) {
             self.overtake_waiting_releases(context);
         }
-        let requests =
-            Vec::from_iter(inbox.iter().filter_map(|(source, it)| request_in(*source, it)));
         for (place, &request) in requests.iter().enumerate() {
             if place % WARM_BATCH == 0 {
                 self.warm_releases(&requests[place..requests.len().min(place + WARM_BATCH)]);
@@ -178,14 +237,22 @@ impl Treasury {
 fn request_in(source: LedgerId, message: &Message) -> Option<HomeRelease> {
     let request = match *message {
         Message::ReleaseAsked { lien, owner, amount } => {
-            HomeRelease { owner, lien, amount, seize_max: None, kind: Kind::Untimed }
+            HomeRelease { owner, lien, amount: amount.into(), seize_max: None, kind: Kind::Untimed }
         }
-        Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => {
-            HomeRelease { owner, lien, amount, seize_max, kind: Kind::Timed(deadline) }
-        }
-        Message::MoveRequested { lien, owner, amount, deadline, seize_max } => {
-            HomeRelease { owner, lien, amount, seize_max, kind: Kind::Move(deadline) }
-        }
+        Message::ReleaseRequested { lien, owner, amount, deadline, seize_max } => HomeRelease {
+            owner,
+            lien,
+            amount: amount.into(),
+            seize_max,
+            kind: Kind::Timed(deadline),
+        },
+        Message::MoveRequested { lien, owner, amount, deadline, seize_max } => HomeRelease {
+            owner,
+            lien,
+            amount: amount.into(),
+            seize_max,
+            kind: Kind::Move(deadline),
+        },
         _ => return None,
     };
     (request.lien.ledger == source).then_some(request)

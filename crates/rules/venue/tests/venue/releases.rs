@@ -78,6 +78,50 @@ fn a_move_that_seizures_leave_nothing_for_is_not_granted() {
 }
 
 #[test]
+fn a_request_for_everything_takes_an_earlier_top_up_and_no_later_one() {
+    for (version, kept) in [(Version::V4, "0"), (Version::V5, "40")] {
+        let mut desk = Desk::on(version, |_| {});
+        let lien = desk.lock('A', USD, "100");
+        desk.queue_top_up('A', lien, "7", DAY);
+        ask_at_home(&mut desk, lien, 0, None);
+        ask_at_home(&mut desk, lien, 0, None);
+        desk.queue_top_up('A', lien, "40", DAY);
+        desk.tick();
+        assert_eq!(desk.claimed('A'), n(kept));
+    }
+}
+
+#[test]
+fn a_move_that_waits_leaves_every_top_up_that_came_meanwhile() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', USD, "100");
+    let (owner, deadline) = (key('A'), desk.height_in(Span::seconds(10)));
+    let request = Message::MoveRequested { lien, owner, amount: None, deadline, seize_max: None };
+    desk.inbox.push((lien.ledger, request));
+    (desk.fresh, desk.interrupted) = (vec![false; 4], true);
+    for added in ["40", "2"] {
+        desk.queue_top_up('A', lien, added, DAY);
+        desk.tick();
+        (desk.venue, desk.interrupted) = (reload(&desk.venue), false);
+    }
+    assert_eq!(desk.claimed('A'), n("142"));
+    desk.fresh = vec![true; 4];
+    desk.tick();
+    assert_eq!((desk.claimed('A'), desk.dropped(lien)), (n("42"), n("100")));
+}
+
+#[test]
+fn a_later_top_up_that_is_sent_back_keeps_nothing_locked() {
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', USD, "100");
+    desk.set_cap(USD, "1");
+    ask_at_home(&mut desk, lien, 0, None);
+    desk.queue_top_up('A', lien, "40", DAY);
+    desk.tick();
+    assert_eq!((desk.claimed('A'), desk.dropped(lien)), (n("0"), n("140")));
+}
+
+#[test]
 fn a_deadline_is_met_at_its_exact_height() {
     for (slack, refusal) in [(3, None), (2, Some(Refusal::ReleaseExpired))] {
         let (mut desk, lien) = long();
