@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from checker.checks.facts import FOREVER, Decision, Facts, Findings
+from checker.checks.replies import Reply, Request, can_explain
 from checker.units import VENUE, Json, millionths
 
 
@@ -24,6 +25,13 @@ class Answer(NamedTuple):
     dropped: int
     #: Where the ledger passed units on to, and how many.
     passed_on: tuple[str, int] | None
+    refusal: str | None = None
+
+    @property
+    def reply(self) -> Reply:
+        if self.refusal:
+            return Reply("refusal", self.block, may_overtake=self.refusal == "release_expired")
+        return Reply("move" if self.passed_on else "release", self.block)
 
 
 def _members(facts: Facts) -> list[str]:
@@ -54,7 +62,7 @@ def _answers(facts: Facts, owner: str) -> dict[str, list[Answer]]:
     answers = defaultdict(list)
     for block, event, following in _with_next(facts, owner):
         if event["type"] == "release_refused":
-            answers[event["lien"]].append(Answer(block, 0, None))
+            answers[event["lien"]].append(Answer(block, 0, None, event["refusal"]["code"]))
         elif event.get("change") == "released":
             to, dropped = following.get("kind", {}).get("to"), millionths(event["amount"])
             sent = (to, millionths(following["amount"])) if to else None
@@ -123,19 +131,36 @@ def moves_arrive_once(facts: Facts) -> Findings:
                 else:
                     yield f"nobody asked to move anything of {lien}, and there was {answer}"
             kept = [it for it in others if it.dropped and not it.passed_on]
-            allowed = [_other_drops(facts, owner, lien, it.block) for it in kept]
-            if any(count > most for count, most in enumerate(allowed, 1)):
+            if kept and not _were_released(facts, owner, lien, moves, answers):
                 yield f"the units of a move stayed with its source, in one of {kept}"
 
 
-def _other_drops(facts: Facts, owner: str, lien: str, block: int) -> int:
-    """The most drops of `lien` by `block` that are no move's: releases, lapses, returned locks."""
+def _were_released(
+    facts: Facts, owner: str, lien: str, moves: list[Decision], answers: list[Answer]
+) -> bool:
+    """Whether each drop that stayed with `owner` can be a release's, a lapse or a returned lock."""
     releases = [it for it in facts.commands(owner, "release") if it.action["lien"] == lien]
+    asked = [it for it in releases + moves if it.answer is None or it.accepted]
+    requests = [
+        Request("release" if it.action["type"] == "release" else "move", it.block)
+        for it in asked
+        if it.ledger != VENUE
+    ]
+    # Once the lien has ended, its own ledger refuses a move too.
+    last = max(place for place, it in enumerate(answers) if it.dropped)
+    # It also refuses a move whose drop is too small to pass on, right after that drop.
+    too_small = {
+        drop
+        for drop, following in pairwise(answers)
+        if drop.dropped and (following.block, following.refusal) == (drop.block, "below_minimum")
+    }
+    replies = [
+        it.reply for it in answers[: last + 1] if (it.dropped or it.refusal) and it not in too_small
+    ]
     events = facts.events(owner, "claim", "lock_returned")
     causes = [it.get("change", it["type"]) for _, it in events if it["claim"]["lien"] == lien]
-    earlier = [it for it in releases if it.ledger == VENUE or (it.block or 0) < block]
-    asked = sum(it.answer is None or it.accepted for it in earlier)
-    return asked + causes.count("lapsed") + causes.count("lock_returned")
+    unasked = causes.count("lapsed") + causes.count("lock_returned")
+    return can_explain(requests, replies, len(asked) - len(requests) + unasked)
 
 
 def moved_units_back_one_account(facts: Facts) -> Findings:
