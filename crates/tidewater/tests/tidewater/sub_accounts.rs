@@ -59,3 +59,15 @@ async fn the_command_line_sees_a_move_arrive() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_move_that_is_not_seen_to_arrive_does_not_pass_for_done() {
+    let rig = Rig::steady(lasting_links).await;
+    let (shell, (_, lien)) = (Shell::for_site(rig.site()), rig.margined("owner", 1_000).await);
+    let key = shell.path().join("trader.key");
+    cluster::keys::write(&key, &SecretKey::from_phrase("owner")).unwrap();
+    let line = format!("sub-account move {lien} 20 --to 1");
+    becomes(true, async || shell.run(&line).await.status.success()).await;
+    rig.cluster.kill(RELAY);
+    shell.fails(&line, 4, "outcome_unknown").await;
+}

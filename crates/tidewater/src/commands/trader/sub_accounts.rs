@@ -7,7 +7,7 @@ use client::{Client, Feed, FeedItem, Trader, Whereabouts};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{
     Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Refusal, Span, Topic, TransferKind,
     Usd,
@@ -23,6 +23,8 @@ use crate::output::{Output, or_dash, print_aside, table};
 use crate::target::Target;
 
 const POLL: Duration = Duration::from_millis(20);
+/// A move's request has ten seconds to reach the venue, and its answer must then come back.
+const MOVE_WAIT: Duration = Duration::from_secs(15);
 /// How many accounts or liens are worked on at once.
 const AT_ONCE: usize = 16;
 
@@ -214,17 +216,18 @@ impl Move {
         let mut feed =
             from.client().ledger(id.ledger)?.feed(Topic::Collateral { account: from.key() });
         // Its snapshot must come first, or the move's events could be missed.
-        _ = timeout(READ_WAIT, feed.next()).await;
+        _ = timeout(MOVE_WAIT, feed.next()).await;
         from.move_collateral(id, to, amount, life, seize_max).await?;
-        let arrived = timeout(READ_WAIT, has_arrived(feed, id, to)).await.unwrap_or(false);
+        let arrival = arrival(feed, id, to).await;
         let (asset, name) = (labels.asset_name(lien.asset), name_of(&to, &labels));
-        let text = match arrived {
-            true => format!(
+        let text = match arrival {
+            Ok(()) => format!(
                 "Moved {asset} from lien {id} to {name}. `tidewater sub-account list` shows what each now has."
             ),
-            false => "Asked, and it has not arrived. See `tidewater sub-account list`.".to_owned(),
+            Err(_) => "Asked, and it has not arrived. See `tidewater sub-account list`.".to_owned(),
         };
-        output.show(&json!({ "lien": id, "to": to, "arrived": arrived }), text)
+        let shown = output.show(&json!({ "lien": id, "to": to, "arrived": arrival.is_ok() }), text);
+        arrival.and(shown)
     }
 }
 
@@ -244,14 +247,28 @@ async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
     Ok(holdings.liens.into_iter().find(|it| it.id == id))
 }
 
-/// Waits for a drop from the lien `id` that is passed on `to` that account.
-async fn has_arrived(mut feed: Feed, id: LienId, to: Key) -> bool {
-    while let Ok(item) = feed.next().await {
-        if matches!(item, FeedItem::Update { events, .. } if shows_move(&events, id, to)) {
-            return true;
+/// Waits for a drop from the lien `id` that is passed on `to` that account. A refusal does not name
+/// its request, and may be an earlier release's, so the outcome is still unknown after one.
+async fn arrival(mut feed: Feed, id: LienId, to: Key) -> Outcome {
+    let mut failure =
+        Failure::unknown("outcome_unknown", "the move has had no answer, and may yet arrive");
+    let mut deadline = Instant::now() + MOVE_WAIT;
+    while let Ok(Ok(item)) = timeout_at(deadline, feed.next()).await {
+        let FeedItem::Update { events, .. } = item else { continue };
+        if shows_move(&events, id, to) {
+            return Ok(());
+        }
+        for event in events {
+            if let Event::ReleaseRefused { lien, refusal, .. } = event
+                && lien == id
+            {
+                let why = format!("a request for lien {id} was refused: {refusal}");
+                failure = Failure::unknown(refusal.code(), why);
+                deadline = deadline.min(Instant::now() + READ_WAIT);
+            }
         }
     }
-    false
+    Err(failure)
 }
 
 fn shows_move(events: &[Event], id: LienId, to: Key) -> bool {
