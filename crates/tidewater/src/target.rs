@@ -13,7 +13,7 @@ use crate::failure::{DEPLOYMENT, Failure, Outcome};
 
 /// A person is waiting, so commands give up sooner than the library does.
 pub const DEADLINE: Span = Span::seconds(10);
-const PATIENCE: Duration = Duration::from_secs(12);
+pub const PATIENCE: Duration = Duration::from_secs(12);
 
 #[derive(clap::Args)]
 pub struct DeploymentFile {

@@ -135,6 +135,25 @@ impl Client {
         }
     }
 
+    /// A ledger's links and totals, stamped `from` or later, to check a gateway's word against. `None`
+    /// if this client does not prove its reads, or three replicas say that the ledger has no proofs.
+    pub async fn proven_state(
+        &self,
+        ledger: LedgerId,
+        from: Stamp,
+    ) -> Result<Option<certified::State>> {
+        let Some(verifier) = self.ledger(ledger)?.verifier() else { return Ok(None) };
+        let state = |it: &Authentic, _: &[Vec<Record>]| Ok(it.state().clone());
+        match verifier.read(ledger, NOBODY, from, state).await {
+            Err(Error::Refused(why))
+                if means_no_proofs(&why) && verifier.lacks_proofs(ledger).await? =>
+            {
+                Ok(None)
+            }
+            proven => Ok(Some(proven?.value)),
+        }
+    }
+
     /// Refuses a state whose keys are older than those that this client remembers.
     pub fn require_latest_keys(&self, state: &Authentic) -> Result<(), Fault> {
         self.verifier.recall(state).map(drop)

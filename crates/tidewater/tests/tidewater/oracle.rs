@@ -133,3 +133,21 @@ async fn a_replay_lets_a_missing_price_go_stale_even_while_others_are_held() {
     .await;
     rig.shell.fails("oracle --key none --still --speed 2", 2, "usage").await;
 }
+
+#[tokio::test]
+async fn set_price_gives_up_on_a_venue_that_stops_after_its_first_report() {
+    let (rig, price) = (unreported().await, std::cell::Cell::new(Price::whole(100)));
+    let venue = rig.leader_first(VENUE).await;
+    // On a starved machine it may be done before the venue is stopped.
+    becomes(Some(4), async || {
+        price.set(Price(price.get().0 + 500_000));
+        let mut command = rig.shell.command(&format!("set-price BTC {}", price.get()));
+        let mut setting = command.stderr(Stdio::null()).spawn().unwrap();
+        becomes(Some(price.get()), async || marks(&rig).await[0]).await;
+        venue.iter().for_each(|it| rig.cluster.pause(*it));
+        let ended = tokio::time::timeout(PATIENCE, setting.wait()).await;
+        venue.iter().for_each(|it| rig.cluster.resume(*it));
+        ended.expect("it gives up").unwrap().code()
+    })
+    .await;
+}

@@ -11,11 +11,11 @@ use std::os::fd::AsFd;
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
-use wire::{Listings, Price};
+use wire::{Listings, Price, Stamp};
 
 use super::arrival::{Arrivals, Moment};
 use super::line::{Line, read_line};
-use super::{Prices, REPORT_EVERY, Reporters, listed_price, wait_out, walk};
+use super::{Prices, REPORT_EVERY, Reporters, listed_price, walk};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
@@ -28,6 +28,8 @@ const TOO_OLD: &str = "it has waited too long";
 struct Input {
     /// The latest price for each name.
     prices: BTreeMap<String, Quote>,
+    /// The latest time of observation for each name, while an earlier one could still be taken.
+    observed: BTreeMap<String, Stamp>,
     lines: u64,
     skipped: u64,
     ended: Option<Moment>,
@@ -107,7 +109,7 @@ impl Source {
                 Err(error @ client::Error::Unknown { .. }) if is_last => return Err(error.into()),
                 Err(error) => {
                     skip_all("the venue did not confirm it");
-                    wait_out(error).await?;
+                    reporters.wait_out(error).await?;
                 }
             }
         }
@@ -147,7 +149,10 @@ impl Input {
                 Ok(_) if self.prices.len() >= NAMES_WAITING_MAX => {
                     self.skip(self.lines, "too many names are waiting")
                 }
+                Ok((name, _))
+                    if line.time.is_some_and(|it| self.observed.get(&name) > Some(&it)) => {}
                 Ok((name, price)) => {
+                    self.observed.extend(line.time.map(|time| (name.clone(), time)));
                     self.prices.insert(name, Quote { price, line: self.lines, written });
                 }
                 Err(cause) => self.skip(self.lines, cause),
@@ -156,6 +161,7 @@ impl Input {
     }
 
     fn take(&mut self, listings: &Listings) -> BTreeMap<String, Quote> {
+        self.observed.retain(|_, time| Moment::at(*time).is_ok());
         let (listed, mut quotes) = (walk::opening_prices(listings), BTreeMap::new());
         for (name, quote) in std::mem::take(&mut self.prices) {
             match listed_price(&listed, &name) {
@@ -176,6 +182,22 @@ impl Input {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_price_replaces_none_that_was_observed_later() {
+        let (mut input, clock) = (Input::default(), host::Host::real().clock);
+        let add = |input: &mut Input, text: &str, time: u64| {
+            let line = read_line(&mut format!("{text} {time}\n").as_bytes());
+            input.add(line.unwrap(), Moment::now());
+        };
+        let time = clock.wall_micros() + 1_900_000;
+        add(&mut input, "BTC 1", time);
+        add(&mut input, "BTC 2", time - 1_000);
+        assert_eq!(std::mem::take(&mut input.prices)["BTC"].price, Price::whole(1));
+        add(&mut input, "BTC 3", time - 1_000);
+        add(&mut input, "ETH 4", time - 1_000);
+        assert_eq!(Vec::from_iter(input.prices.keys()), ["ETH"]);
+    }
 
     #[test]
     fn a_line_whose_time_is_not_now_is_skipped() {

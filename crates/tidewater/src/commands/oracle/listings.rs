@@ -1,16 +1,16 @@
-//! The markets and assets to report on. What is reported rests on their ids, so those are never
-//! taken from a gateway.
+//! The markets and assets to report on. What is reported rests on their ids, and a made-up price on
+//! the last one, so neither is taken on a gateway's word.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
 use client::Client;
 use tokio::time::{Instant, timeout};
-use wire::{Listings, Names};
+use wire::{LedgerId, Listings, Names, Price};
 
 /// How often the replicas are asked about names that only a gateway gives.
 const CONFIRM_EVERY: Duration = Duration::from_secs(5);
-/// How long they have to answer.
+/// How long they have to answer, and a proof has to come.
 const CONFIRM_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -54,6 +54,38 @@ impl ListingsReader {
         });
         Ok(listings)
     }
+}
+
+/// The `told` listings, with the prices of a proven state that is no older. `None` if there is none
+/// in time. A suspect price has no proof, and is left out.
+pub async fn with_proven_prices(client: &Client, told: &Listings) -> Option<Listings> {
+    let mut listings = told.clone();
+    if !client.venue().uses_gateway() {
+        return Some(listings);
+    }
+    let read = async {
+        let from = client.venue().listings().await?.at.stamp;
+        client.proven_state(LedgerId::VENUE, from).await
+    };
+    let Ok(Ok(state)) = timeout(CONFIRM_WAIT, read).await else {
+        tracing::warn!(
+            code = "unproven",
+            "the venue's prices cannot be proven, so none is made up from them"
+        );
+        return None;
+    };
+    let Some(state) = state else { return Some(listings) };
+    let totals = certified::Valuation::of(&state, client.deployment().protocol).ok()?.totals;
+    let reported = |price| (price > Price::ZERO).then_some(price);
+    for it in &mut listings.markets {
+        (it.mark, it.doubt) = (reported(totals.markets.get(it.market.id.index())?.mark), None);
+    }
+    for it in &mut listings.assets {
+        let proven = totals.assets.get(it.asset.id.index())?;
+        (it.price, it.doubt) = (reported(proven.price), None);
+        it.asset.conversion_fee = proven.conversion_fee;
+    }
+    Some(listings)
 }
 
 async fn confirm(client: Client) {

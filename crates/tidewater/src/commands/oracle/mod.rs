@@ -8,12 +8,14 @@ mod replay;
 pub mod set_price;
 mod walk;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use client::Client;
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use host::Random;
 use serde_json::json;
@@ -88,15 +90,6 @@ fn listed_price(prices: &Prices, name: &str) -> Outcome<Price> {
     price.ok_or_else(|| unknown("unknown_market", "market or asset", name, names))
 }
 
-/// Adds a price for each listed name that lacks one, but for those `excepted`.
-fn make_up(prices: &mut Prices, listings: &Listings, excepted: &[String]) {
-    for (name, price) in walk::opening_prices(listings) {
-        if !excepted.contains(&name) {
-            prices.entry(name).or_insert(price);
-        }
-    }
-}
-
 /// Reports as several reporters at once.
 pub struct Reporters {
     pub client: Client,
@@ -148,9 +141,13 @@ impl Oracle {
             ticks.tick().await;
             if self.walk {
                 let listings = reporters.listings().await?;
-                if reporters.are_a_majority() {
-                    // The venue's prices are these, unless `set-price` has moved one.
-                    prices = walk::latest_prices(&listings);
+                // The venue's prices are these, unless `set-price` has moved one.
+                if reporters.are_a_majority()
+                    && walk::latest_prices(&listings) != prices
+                    && let Some(proven) =
+                        listings::with_proven_prices(&reporters.client, &listings).await
+                {
+                    prices = walk::latest_prices(&proven);
                 }
                 walk::step(&mut prices, &listings, &random);
             }
@@ -177,7 +174,7 @@ impl Oracle {
             loop {
                 let listings = reporters.listings().await?;
                 if self.still {
-                    make_up(&mut prices, &listings, table.names());
+                    reporters.make_up(&mut prices, &listings, table.names()).await;
                 }
                 reporters.report(&listings, &prices).await?;
                 let left = until.saturating_sub(began.elapsed());
@@ -199,16 +196,33 @@ impl Reporters {
     /// Reports every listed price, first making one up for each that `prices` lacks.
     pub async fn report_all(&self, prices: &mut Prices) -> Outcome {
         let listings = self.listings().await?;
-        make_up(prices, &listings, &[]);
+        self.make_up(prices, &listings, &[]).await;
         self.report(&listings, prices).await
+    }
+
+    /// Adds a price for each listed name that lacks one, but for those `excepted`.
+    async fn make_up(&self, prices: &mut Prices, listings: &Listings, excepted: &[String]) {
+        let missing = |listings: &Listings| {
+            let mut opening = walk::opening_prices(listings);
+            opening.retain(|name, _| !excepted.contains(name) && !prices.contains_key(name));
+            opening
+        };
+        if !missing(listings).is_empty()
+            && let Some(proven) = listings::with_proven_prices(&self.client, listings).await
+        {
+            let made_up = missing(&proven);
+            prices.extend(made_up);
+        }
     }
 
     /// Reports `prices` and no others. It waits out an outage, and fails only if the venue will not
     /// take these reporters' word.
     async fn report(&self, listings: &Listings, prices: &Prices) -> Outcome {
-        let report = async || self.submit(self.sign(listings, prices).await?).await;
-        while let Err(error) = report().await {
-            wait_out(error).await?;
+        let mut listings = Cow::Borrowed(listings);
+        while let Err(error) = self.sign(&listings, prices).and_then(|it| self.submit(it)).await {
+            self.wait_out(error).await?;
+            // A restore may have lost a market.
+            listings = Cow::Owned(self.listings().await?);
         }
         Ok(())
     }
@@ -257,28 +271,37 @@ impl Reporters {
         loop {
             match self.listings.read(&self.client).await {
                 Ok(listings) => return Ok(listings),
-                Err(error) => wait_out(error).await?,
+                Err(error) => self.wait_out(error).await?,
             }
         }
     }
-}
 
-async fn wait_out(error: client::Error) -> Outcome {
-    match error {
-        client::Error::Refused(Refusal::NotAllowed) => Err(Failure::bad_input(
-            "not_allowed",
-            "a key given with --key is not one of the venue's reporters",
-        )),
+    /// Pauses after an error that may pass, and fails after any other.
+    async fn wait_out(&self, error: client::Error) -> Outcome {
+        match error {
+            client::Error::Refused(refusal) if self.is_final(&refusal) => Err(match refusal {
+                Refusal::NotAllowed => Failure::bad_input(
+                    "not_allowed",
+                    "a key given with --key is not one of the venue's reporters",
+                ),
+                _ => refusal.into(),
+            }),
+            _ => {
+                tracing::warn!(code = error.code(), "{error}");
+                tokio::time::sleep(REPORT_EVERY).await;
+                Ok(())
+            }
+        }
+    }
+
+    /// A gateway's refusal has no proof, so it counts only where the deployment file agrees.
+    fn is_final(&self, refusal: &Refusal) -> bool {
+        if self.client.venue().uses_gateway() {
+            let listed = &self.client.deployment().venue.reporters;
+            let has_stranger = self.keys.iter().any(|it| !listed.contains(&it.public()));
+            return *refusal == Refusal::NotAllowed && has_stranger;
+        }
         // A venue that was restored may be back at an earlier version, which the next report follows.
-        client::Error::Refused(refusal)
-            if !refusal.is_retryable() && !matches!(refusal, Refusal::NotActivated { .. }) =>
-        {
-            Err(refusal.into())
-        }
-        _ => {
-            tracing::warn!(code = error.code(), "{error}");
-            tokio::time::sleep(REPORT_EVERY).await;
-            Ok(())
-        }
+        !refusal.is_retryable() && !matches!(refusal, Refusal::NotActivated { .. })
     }
 }

@@ -10,7 +10,7 @@ use wire::{LedgerId, Listings, MarketId, MarketStatus, Operation, Price, SecretK
 use super::{Prices, REPORT_EVERY, Reporters, listed_price, replay, walk};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
-use crate::target::Target;
+use crate::target::{PATIENCE, Target};
 
 /// A report that the oracle had already drawn up can undo ours, but not this many times over.
 const TRIES_MAX: usize = 8;
@@ -54,7 +54,7 @@ impl SetPrice {
         let operators =
             self.target.deployment.local_secret(|site| site.operators(LedgerId::VENUE))?;
         let reporters = Reporters::new(client.clone(), keys);
-        listed_price(&walk::opening_prices(&reporters.listings().await?), &name)?;
+        listed_price(&walk::opening_prices(&or_give_up(reporters.listings()).await?), &name)?;
         // Whatever fails from here on, some reports may have moved the price.
         impose(&reporters, &operators, &name, price).await.map_err(|it| it.after(true))?;
         if let Some(listed) = market {
@@ -78,7 +78,7 @@ async fn impose(
     price: Price,
 ) -> Outcome {
     let (venue, prices) = (reporters.client.venue(), Prices::from([(name.to_owned(), price)]));
-    let mut listings = reporters.listings().await?;
+    let mut listings = or_give_up(reporters.listings()).await?;
     let mut looks = Looks::default();
     while looks.undone < TRIES_MAX {
         if let Some((_, of, _)) = listings.suspects().find(|it| it.0.eq_ignore_ascii_case(name)) {
@@ -86,15 +86,22 @@ async fn impose(
             // It is refused if another price is being held, which the next report replaces.
             venue.submit(confirm.await?).await?;
         }
-        reporters.report(&listings, &prices).await?;
+        or_give_up(reporters.report(&listings, &prices)).await?;
         sleep(REPORT_EVERY * 5 / 2).await;
-        listings = reporters.listings().await?;
+        listings = or_give_up(reporters.listings()).await?;
         if looks.is_set(price, walk::opening_prices(&listings)[name]) {
             return Ok(());
         }
     }
     let why = format!("an oracle keeps putting {name} back; run it without --still or --replay");
     Err(Failure::new("price_held", why))
+}
+
+/// Ends a step that an oracle would repeat for ever.
+async fn or_give_up<T>(step: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+    let silent =
+        |_| Failure::new("unreachable", "the venue has stopped answering, or takes no report");
+    timeout(PATIENCE, step).await.map_err(silent)?
 }
 
 /// What has become of a price after each report of it.

@@ -110,11 +110,60 @@ async fn an_oracle_that_is_refused_after_it_has_reported_says_that_it_has_acted(
             *outcome = Err(Refusal::UnknownMarket { market: BTC });
         }
     };
-    let liar = Liar::start(&rig, refuse_all_but_the_first).await;
+    let mut deployment = Deployment::clone(rig.site().deployment());
+    for replica in &mut deployment.ledgers[VENUE.index()].replicas {
+        let liar = Liar::in_front_of(replica.client_address.clone(), refuse_all_but_the_first);
+        replica.client_address = liar.await.address;
+    }
+    std::fs::write(rig.shell.path().join("refusing.toml"), deployment.to_toml()).unwrap();
     let key = rig.site().deployment_path().with_file_name("keys/reporter-0.key");
-    let oracle = format!("oracle --still --key {} --gateway {}", key.display(), liar.address);
+    let oracle = format!("oracle --still --key {} --deployment refusing.toml", key.display());
     rig.shell.fails(&oracle, 4, "unknown_market").await;
     rig.shell.fails(&oracle, 1, "unknown_market").await;
+}
+
+/// The highest price of a market in the first ten reports of an oracle behind a liar.
+async fn highest_price_reported(rig: &Rig, source: &str, lie: fn(&mut Response)) -> Price {
+    let liar = Liar::in_front_of(rig.cluster.gateway(0).unwrap().stream, lie).await;
+    let key = rig.site().deployment_path().with_file_name("keys/reporter-0.key");
+    let line = format!("oracle {source} --key {} --gateway {}", key.display(), liar.address);
+    let _oracle = rig.shell.command(&line).spawn().unwrap();
+    becomes(true, async || liar.commands.lock().unwrap().len() >= 10).await;
+    let commands = liar.commands.lock().unwrap();
+    let prices = commands.iter().flat_map(|it| match it.action.inner() {
+        Action::Report { markets, .. } | Action::TimedReport { markets, .. } => markets.clone(),
+        _ => vec![],
+    });
+    prices.map(|it| it.price).max().unwrap()
+}
+
+#[tokio::test]
+async fn an_oracle_makes_up_no_price_from_a_gateways_word() {
+    let (rig, _) = open().await;
+    rig.stop_prices();
+    let inflate = |response: &mut Response| {
+        if let Response::View { view: View::Listings(it), .. } = response {
+            it.markets[0].mark = Some(Price::whole(104));
+        }
+    };
+    for source in ["--still", "--walk"] {
+        assert!(
+            highest_price_reported(&rig, source, inflate).await < Price::whole(102),
+            "{source}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_oracle_outlives_a_gateways_refusals() {
+    let (rig, _) = open().await;
+    rig.stop_prices();
+    let refuse = |response: &mut Response| {
+        if let Response::Receipt(it) = response {
+            it.outcome = Err(Refusal::NotAllowed);
+        }
+    };
+    assert_eq!(highest_price_reported(&rig, "--still", refuse).await, Price::whole(100));
 }
 
 /// Gives each market and asset the name of the next.
