@@ -59,6 +59,20 @@ impl Kept {
         self.owner.approve_keeper(AssetId(1), Some(terms)).await.unwrap();
     }
 
+    /// Saltmarsh must be cut off first, so that its credit stays withheld.
+    async fn cut_the_venues_power(&self) {
+        let Self { rig, owner, .. } = self;
+        let venue = rig.leader_first(VENUE).await;
+        rig.cluster.kill_all(venue.iter().copied());
+        for replica in venue {
+            // With no record of the steady clock, the outage is unmeasured, as after a reboot.
+            std::fs::remove_file(rig.site().data(replica).join("clock")).ok();
+            rig.cluster.start(replica).unwrap();
+        }
+        becomes(Some(Usd::ZERO), async || owner.account().await.ok().map(|it| it.margin.credit))
+            .await;
+    }
+
     fn once(&self) -> String {
         format!("{} --once", self.run)
     }
@@ -206,16 +220,9 @@ async fn a_keeper_complains_while_a_lien_is_due_that_it_may_not_renew() {
 #[tokio::test]
 async fn a_keeper_counts_credit_that_is_withheld_until_a_link_answers_after_a_power_cut() {
     let kept = Kept::start(1_000, |_| {}).await;
-    let Kept { rig, shell, owner, .. } = &kept;
-    let venue = rig.leader_first(VENUE).await;
+    let Kept { rig, shell, .. } = &kept;
     rig.cluster.kill(RELAY);
-    rig.cluster.kill_all(venue.iter().copied());
-    for replica in venue {
-        // With no record of the steady clock, the outage is unmeasured, as after a reboot.
-        std::fs::remove_file(rig.site().data(replica).join("clock")).ok();
-        rig.cluster.start(replica).unwrap();
-    }
-    becomes(Some(Usd::ZERO), async || owner.account().await.ok().map(|it| it.margin.credit)).await;
+    kept.cut_the_venues_power().await;
     becomes((Some(0), String::new()), async || {
         let output = shell.run(&kept.once()).await;
         let said = String::from_utf8(output.stderr).unwrap();
@@ -279,4 +286,43 @@ async fn a_keeper_that_runs_once_waits_for_a_distant_ledger() {
 #[tokio::test]
 async fn a_keeper_that_has_just_started_waits_for_a_distant_ledger() {
     starts_with_the_cheaper_asset_of_a_distant_ledger("").await;
+}
+
+#[tokio::test]
+async fn a_running_keeper_waits_for_a_cheaper_ledger_while_the_margin_allows() {
+    let kept = Kept::start(110, |plan| {
+        plan.collateral_ledgers = 2;
+        lasting_links(plan);
+    })
+    .await;
+    kept.approve_ferro().await;
+    let saltmarsh = kept.rig.leader_first(SALTMARSH).await;
+    let _keeper = kept.shell.command(&kept.run).stdout(Stdio::null()).spawn().unwrap();
+    let is_covered = async || kept.owner.account().await.unwrap().margin.equity >= Usd::whole(150);
+    let ferro = async || kept.owner.holdings(LedgerId(2)).await.unwrap().keepers[0].budget;
+    becomes(true, is_covered).await;
+    // A starved machine can spoil any one try, but a keeper that does not wait always picks FERRO.
+    becomes(true, async || {
+        let before = ferro().await;
+        saltmarsh.iter().for_each(|it| kept.rig.cluster.pause(*it));
+        kept.release(2).await;
+        sleep(Duration::from_secs(2)).await;
+        saltmarsh.iter().for_each(|it| kept.rig.cluster.resume(*it));
+        becomes(true, is_covered).await;
+        ferro().await == before
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_keeper_replaces_withheld_credit_that_does_not_come_back() {
+    let kept = Kept::start(1_000, |plan| plan.collateral_ledgers = 2).await;
+    kept.approve_ferro().await;
+    kept.rig.cluster.kill_all(kept.rig.leader_first(SALTMARSH).await.iter().copied());
+    kept.cut_the_venues_power().await;
+    becomes(true, async || {
+        kept.shell.run(&kept.once()).await;
+        !kept.owner.holdings(LedgerId(2)).await.unwrap().liens.is_empty()
+    })
+    .await;
 }

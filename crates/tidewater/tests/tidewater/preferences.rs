@@ -14,7 +14,7 @@ use crate::harness::*;
 use crate::shell::Shell;
 
 /// A webhook's URL, and what it is sent. It fails the first post.
-async fn receiver() -> (String, mpsc::UnboundedReceiver<Value>) {
+pub async fn receiver() -> (String, mpsc::UnboundedReceiver<Value>) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/hook/secret", listener.local_addr().unwrap());
     let (sender, alerts) = mpsc::unbounded_channel();

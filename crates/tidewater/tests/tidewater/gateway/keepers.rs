@@ -429,3 +429,73 @@ async fn a_sweep_that_could_not_list_the_liens_at_first_does_not_pass_for_done()
     let sweep = remote.line("sub-account sweep 1 --key owner.key --unproven");
     remote.kept.shell.fails(&sweep, 1, "unreachable").await;
 }
+
+#[tokio::test]
+async fn a_gateway_that_hides_the_locks_in_flight_makes_no_run_top_up_again() {
+    let hide = |response: &mut Response| {
+        if let Response::View { view: View::Unacknowledged(queued), .. } = response {
+            queued.clear();
+        }
+    };
+    let fresh_for_long = |plan: &mut cluster::Plan| plan.protocol.stale_after = Span::seconds(600);
+    let remote = Remote::with(fresh_for_long, hide, |_| false).await;
+    let Kept { rig, owner, lien, .. } = &remote.kept;
+    rig.cluster.kill(RELAY);
+    owner.top_up(*lien, NEEDED, None).await.unwrap();
+    remote.keeper(3, "--once").wait().await.unwrap();
+    assert_eq!(remote.kept.spent().await, Amount::ZERO);
+}
+
+#[tokio::test]
+async fn a_keeper_uses_no_link_that_only_its_gateway_calls_fresh() {
+    let freshen = |response: &mut Response| {
+        venues_links(response).iter_mut().for_each(|it| it.lag = Some(Span(0)));
+    };
+    let remote = Remote::with(|_| {}, freshen, |_| false).await;
+    remote.darken_links().await;
+    remote.keeper(3, "--once --proof-age-max 1h").wait().await.unwrap();
+    assert_eq!(remote.kept.spent().await, Amount::ZERO);
+}
+
+#[tokio::test]
+async fn a_false_approval_does_not_stop_renewals_unnoticed() {
+    let shorten = |response: &mut Response| {
+        if let Response::View { view: View::Holdings(it), .. } = response {
+            it.keepers.iter_mut().for_each(|it| it.lien_life_max = Span::seconds(1));
+        }
+    };
+    let remote = Remote::start(shorten, |_| false).await;
+    let Kept { shell, owner, .. } = &remote.kept;
+    owner.lock(SALT, Amount::whole(1), Span::seconds(55 * 60)).await.unwrap();
+    let once = format!("keeper run {} --once", owner.key());
+    let warns = async |line: &str| {
+        String::from_utf8(shell.run(line).await.stderr).unwrap().contains("no renewal has put")
+    };
+    becomes(true, async || warns(&remote.line(&once)).await).await;
+    becomes(false, || warns(&once)).await;
+}
+
+#[tokio::test]
+async fn a_breach_from_while_the_gateway_was_down_reaches_the_webhook() {
+    let Kept { rig, shell, owner, .. } = &Kept::start(110, lasting_links).await;
+    start_gateway(rig).await;
+    let (url, alerts) = crate::preferences::receiver().await;
+    let (alerts, gateway) = (Mutex::new(alerts), rig.cluster.gateway(0).unwrap().stream);
+    let next_code = || alerts.lock().unwrap().try_recv().unwrap_or_default()["code"].take();
+    let run = format!("keeper run {} --below 1 --gateway {gateway} --webhook {url}", owner.key());
+    let _keeper = shell.command(&run).stdout(Stdio::null()).spawn().unwrap();
+    let key = shell.path().join("owner.key");
+    cluster::keys::write(&key, &SecretKey::from_phrase("owner")).unwrap();
+    becomes(json!("margin_call"), async || {
+        shell.run("prefer margin-call 11 --key owner.key").await;
+        next_code()
+    })
+    .await;
+
+    rig.cluster.kill(GATEWAY);
+    rig.move_price(Price::whole(92)).await;
+    let is_whole = |it: &Position| it.size == Size::whole(10);
+    becomes(false, async || owner.account().await.unwrap().positions.iter().any(is_whole)).await;
+    start_gateway(rig).await;
+    becomes(json!("breach"), async || next_code()).await;
+}

@@ -9,15 +9,20 @@ use std::time::{Duration, Instant};
 
 use api::Webhook;
 use client::{Client, FeedItem};
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 use wire::{Claim, Event, Key, Stage, Topic, View};
 
+use super::gaps::Gap;
 use crate::commands::trader::READ_WAIT;
 use crate::failure::{Failure, Outcome};
 
 /// One alert of a kind stands for any more in this time, since many liens may expire together.
 const QUIET: Duration = Duration::from_secs(30);
+/// How often a quiet feed's position is noted, so that a gap starts no earlier than it must.
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const WAITING_MAX: usize = 64;
 /// The seconds before each try.
 const TRIES: [u64; 4] = [0, 1, 2, 4];
@@ -58,20 +63,40 @@ impl Alerts {
         }
     }
 
-    /// Follows the account's feed for good.
+    /// Follows the account's feed for good, and looks into each gap in it meanwhile.
     pub async fn follow(&self, client: &Client) {
-        loop {
-            let mut feed = client.venue().feed(Topic::Collateral { account: self.account });
-            while let Ok(item) = feed.next().await {
-                match item {
-                    FeedItem::Update { events, .. } => events.iter().for_each(|it| self.tell(it)),
-                    FeedItem::Snapshot { view: View::Account(account), .. } => {
-                        account.claims.iter().for_each(|it| self.tell_of_expiry(it))
-                    }
-                    FeedItem::Snapshot { .. } => {}
-                }
+        let (found, gaps) = futures::channel::mpsc::unbounded();
+        let search = gaps.for_each(async |gap: Gap| {
+            if gap.search(client.venue(), self.account, |it| self.tell(it)).await.is_none() {
+                let text = "The keeper was cut off from the venue, and may have missed a margin call or a breach. Look at the account.";
+                tracing::warn!(code = "events_missed", "{text}");
+                self.send("events_missed", text, Value::Null);
             }
-            tokio::time::sleep(READ_WAIT).await;
+        });
+        tokio::join!(self.read_feed(client, |gap| _ = found.unbounded_send(gap)), search);
+    }
+
+    async fn read_feed(&self, client: &Client, found: impl Fn(Gap)) {
+        let (topic, mut read) = (Topic::Collateral { account: self.account }, None);
+        let mut feed = client.venue().feed(topic);
+        loop {
+            match timeout(PROGRESS_EVERY, feed.next()).await {
+                Ok(Ok(FeedItem::Update { events, .. })) => {
+                    events.iter().for_each(|it| self.tell(it))
+                }
+                Ok(Ok(FeedItem::Snapshot { at, view, .. })) => {
+                    read.into_iter().for_each(|after| found(Gap { after, through: at }));
+                    if let View::Account(account) = view {
+                        account.claims.iter().for_each(|it| self.tell_of_expiry(it));
+                    }
+                }
+                Ok(Err(_)) => {
+                    sleep(READ_WAIT).await;
+                    feed = client.venue().feed(topic);
+                }
+                Err(_) => _ = feed.check_progress(),
+            }
+            read = feed.position().or(read);
         }
     }
 

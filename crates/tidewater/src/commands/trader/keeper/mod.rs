@@ -1,6 +1,7 @@
 //! `tidewater keeper`: an owner approves a key, which then keeps the account's liens.
 
 mod alerts;
+mod gaps;
 mod links;
 mod plan;
 mod renewals;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use client::{LienWhereabouts, Whereabouts};
+use client::{InFlight, LienWhereabouts, Whereabouts};
 use wire::*;
 
 use super::sent::Progress;
@@ -40,6 +40,10 @@ pub struct Situation {
     pub now: Stamp,
     /// Where the keeper's earlier top-ups are.
     pub own: BTreeMap<AssetId, Progress>,
+    /// The ledgers that may have sent locks which a gateway does not list.
+    pub undelivered: Vec<LedgerId>,
+    /// Whether the credit that the venue withholds after its own power cut is still expected back.
+    pub expects_withheld: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +66,12 @@ impl Cover {
             false => Usd::ZERO,
         }
     }
+
+    /// Whether equity has fallen over halfway from the trigger to a breach.
+    pub fn is_urgent(self, margin: Margin) -> bool {
+        let halfway = Self { below: Rate((self.below.0 + Rate::ONE.0) / 2), ..self };
+        halfway.shortfall(margin.equity, margin.maintenance) > Usd::ZERO
+    }
 }
 
 /// A lien is renewed when it has half of the time for which a renewal backs new risk.
@@ -74,31 +84,50 @@ pub fn due_for_renewal(all: &Whereabouts, keeper: &Keeper, protocol: Protocol) -
     live(all, keeper.asset).filter(|it| it.time_left < Some(least)).map(|it| it.id).collect()
 }
 
+/// Orders assets by what they cost their owner if they are seized.
+pub fn cost(asset: &Asset) -> (Rate, Rate) {
+    (asset.conversion_fee, asset.haircut)
+}
+
 pub fn live(all: &Whereabouts, asset: AssetId) -> impl Iterator<Item = &LienWhereabouts> {
     all.liens.iter().filter(move |it| it.asset == asset && it.lien.is_some())
 }
 
 impl Situation {
     /// What is on its way over a fresh link counts, so that it is not sent twice. Over a stale one,
-    /// only a top-up of a moment ago does. The credit that the venue does not show after its own power
-    /// cut counts too, since that still holds off liquidation.
+    /// only a top-up of a moment ago does. Withheld credit counts while it is expected back.
     pub fn shortfall(&self, cover: Cover) -> Usd {
+        self.shortfall_with(cover, if self.expects_withheld { self.withheld() } else { Usd::ZERO })
+    }
+
+    /// Whether a top-up would be tried now, but for the withheld credit.
+    pub fn awaits_withheld(&self, cover: Cover) -> bool {
+        let is_covered = self.shortfall(cover) == Usd::ZERO;
+        is_covered && !self.fresh.is_empty() && self.shortfall_with(cover, Usd::ZERO) > Usd::ZERO
+    }
+
+    fn shortfall_with(&self, cover: Cover, withheld: Usd) -> Usd {
         let on_its_way = |asset: &Asset| match self.fresh.contains(&asset.ledger) {
             true => self.arriving(asset.id),
             false => self.own.get(&asset.id).map_or(0, |it| it.awaited),
         };
         let credit = |it: &ListedAsset| Some(Usd(on_its_way(&it.asset) * credit_each(it)? / MICRO));
         let arriving: Usd = self.assets.iter().filter_map(credit).sum();
-        let withheld =
-            withheld_credit(self.all.liens.iter().filter_map(|it| it.claim), &self.assets);
         cover.shortfall(self.margin.equity + arriving + withheld, self.margin.maintenance)
+    }
+
+    pub fn withheld(&self) -> Usd {
+        withheld_credit(self.all.liens.iter().filter_map(|it| it.claim), &self.assets)
     }
 
     /// The millionths of `asset` on their way to the venue. Its ledger's list of those has no proof,
     /// so the keeper's own count is the least.
     pub fn arriving(&self, asset: AssetId) -> i128 {
-        let listed =
-            live(&self.all, asset).filter_map(|it| it.in_flight).map(|it| it.locking.wide());
+        let listed = live(&self.all, asset).filter_map(|it| {
+            let InFlight { locking, releasing, .. } = it.in_flight?;
+            let may_be_a_lock = self.undelivered.contains(&it.id.ledger);
+            Some(locking.wide() + if may_be_a_lock { releasing.wide() } else { 0 })
+        });
         let own = self.own.get(&asset).copied().unwrap_or_default();
         own.crossing.max(listed.sum()) + own.awaited
     }
@@ -107,7 +136,7 @@ impl Situation {
     pub fn cheapest_first(&self) -> Vec<Keeper> {
         let terms = |it: &Keeper| self.assets.get(it.asset.index()).map(|it| &it.asset);
         let mut keepers = self.all.keepers.clone();
-        keepers.sort_by_key(|it| terms(it).map(|it| (it.conversion_fee, it.haircut)));
+        keepers.sort_by_key(|it| terms(it).map(cost));
         keepers
     }
 
@@ -178,9 +207,18 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
             totals,
         };
         let margin = Margin { maintenance: Usd::whole(100), ..Margin::default() };
-        let (fresh, now, own) = Default::default();
-        let mut situation =
-            Situation { all, margin, assets: assets.to_vec(), fresh, protocol, now, own };
+        let (fresh, now, own, undelivered) = Default::default();
+        let mut situation = Situation {
+            all,
+            margin,
+            assets: assets.to_vec(),
+            fresh,
+            protocol,
+            now,
+            own,
+            undelivered,
+            expects_withheld: true,
+        };
         let cover = Cover { below: Rate::whole(2), to: Rate::whole(3) };
         assert_eq!(situation.shortfall(cover), Usd::whole(short));
 

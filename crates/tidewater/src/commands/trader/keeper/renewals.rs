@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::{Error, LienWhereabouts, Reading, Trader, Whereabouts};
 use futures::future::join_all;
 use serde_json::json;
-use wire::{Keeper, LienId, Protocol, Refusal, Span};
+use wire::{AssetId, Keeper, LienId, Protocol, Refusal, Span};
 
 use super::plan::{due_for_renewal, notice};
 use super::report::Report;
@@ -38,6 +38,7 @@ impl Renewals<'_> {
         all.keepers.retain(|it| it.key == self.trader.signer());
         let mut troubles = Vec::from_iter(all.ledgers.iter().filter_map(|it| unread(it, &all)));
         check_approvals(&all, &labels, &mut troubles);
+        let lacks_approval = unrenewable.is_some();
         troubles.extend(unrenewable);
 
         // Expiry is the only way out of a venue that never returns, and renewing would put it off.
@@ -52,6 +53,12 @@ impl Renewals<'_> {
                 troubles.extend(failure.map(Failure::from));
             }
             check_renewals(&all, &renewed, &mut troubles);
+            // Approvals and receipts have no proof, so only the liens show that renewals are working.
+            if !lacks_approval && overdue(&all, protocol).is_some() {
+                let after =
+                    client::whereabouts_to_act_on(client, self.trader.key(), READ_WAIT).await;
+                troubles.extend(overdue(&after, protocol));
+            }
         }
         self.report.warn(troubles);
         let every = all.keepers.iter().map(|it| Duration::from(notice(it, protocol)) / 4);
@@ -131,15 +138,36 @@ fn check_renewals(all: &Whereabouts, renewed: &BTreeSet<LienId>, troubles: &mut 
     }
 }
 
+/// The lien that first stops backing new risk, among the assets that `count`, and how soon.
+fn most_urgent(
+    all: &Whereabouts,
+    protocol: Protocol,
+    count: impl Fn(AssetId) -> bool,
+) -> Option<(Span, &LienWhereabouts)> {
+    let window = protocol.span_of(protocol.backing_window());
+    (all.liens.iter())
+        .filter(|it| it.lien.is_some() && count(it.asset))
+        .filter_map(|it| Some((Span(it.time_left?.0.saturating_sub(window.0)), it)))
+        .min_by_key(|(left, _)| *left)
+}
+
+/// Names a lien that stops backing new risk within half a seizure window, whatever its approval says.
+fn overdue(all: &Whereabouts, protocol: Protocol) -> Option<Failure> {
+    let (left, lien) = most_urgent(all, protocol, |_| true)
+        .filter(|(left, _)| left.0 < protocol.seizure_window.0 / 2)?;
+    let why = format!(
+        "lien {} backs new risk for {} at most, and no renewal has put that off; check the approval's --lien-life-max, and any gateway",
+        lien.id,
+        show::roughly(left)
+    );
+    Some(Failure::new("renewal_overdue", why))
+}
+
 /// Names the most urgent lien that will soon stop backing new risk, and that no keeper may renew.
 fn unrenewable(all: &Whereabouts, protocol: Protocol, labels: &Labels) -> Option<Failure> {
-    let window = protocol.span_of(protocol.backing_window());
     let has_keeper = |asset| all.keepers.iter().any(|it| it.asset == asset);
-    let (left, lien) = (all.liens.iter())
-        .filter(|it| it.lien.is_some() && !has_keeper(it.asset))
-        .filter_map(|it| Some((Span(it.time_left?.0.saturating_sub(window.0)), it)))
-        .filter(|(left, _)| *left < APPROVAL_NOTICE)
-        .min_by_key(|(left, _)| *left)?;
+    let (left, lien) = most_urgent(all, protocol, |asset| !has_keeper(asset))
+        .filter(|(left, _)| *left < APPROVAL_NOTICE)?;
     let why = format!(
         "no keeper is approved for {}, and lien {} backs new risk for {} at most; see `tidewater keeper approve` or `tidewater extend`",
         labels.asset_name(lien.asset),

@@ -1,21 +1,21 @@
 //! The keeper's fast loop. It goes on checking margin while its top-ups are in flight, and once it is
-//! under way it does not wait for one collateral ledger when another can pay.
+//! under way it waits for a slow collateral ledger only if that is cheaper and the margin can spare the time.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::time::Duration;
 
-use client::{Error, Ledger, Trader};
+use client::{Error, Ledger, Trader, Whereabouts};
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use wire::{Amount, AssetId, AssetName, Holdings, LedgerId, Lien, Names, Usd};
 
 use super::links;
-use super::plan::{Cover, Situation, TopUp};
+use super::plan::{Cover, Situation, TopUp, cost};
 use super::report::Report;
 use super::sent::{Progress, Sent, UNSEEN_TIME_MAX};
 use crate::commands::trader::READ_WAIT;
@@ -24,7 +24,7 @@ use crate::failure::{Failure, Outcome};
 use crate::target::DEADLINE;
 
 const MARGIN_EVERY: Duration = Duration::from_millis(500);
-/// How long the other ledgers have to answer, once one that can pay has.
+/// How long the other ledgers have to answer, once one that can pay has, unless they are worth more time.
 pub const STRAGGLER_WAIT: Duration = Duration::from_millis(500);
 /// How long after a top-up the liens are read even if the margin is sound, to see what became of it.
 /// That outlasts its deadline.
@@ -33,6 +33,9 @@ const FOLLOW_TIME: Duration = Duration::from_secs(20);
 const FAILED_WAIT: Duration = Duration::from_secs(30);
 /// How long an asset is left alone once the venue has sent a top-up back, which wastes the budget.
 const RETURNED_WAIT: Duration = Duration::from_secs(600);
+/// The longest that withheld credit is waited for. The grace in which it holds off liquidation can be
+/// as short as 30 s, or a tenth of the seizure window, and half of that is kept for the top-up.
+const WITHHELD_WAIT_MAX: Duration = Duration::from_secs(15);
 
 pub struct TopUps<'a> {
     /// Signs as the keeper, for the owner.
@@ -44,6 +47,8 @@ pub struct TopUps<'a> {
     /// Whether a slow ledger is worth waiting for. It is if the last look found too little, if no look
     /// may follow, and at the first, when a new connection takes several round trips.
     waits_for_all: Cell<bool>,
+    /// Since when each look has found credit withheld.
+    withheld_since: Cell<Option<Instant>>,
     failed: RefCell<BTreeMap<AssetId, Instant>>,
     returned: RefCell<BTreeMap<AssetId, Instant>>,
 }
@@ -61,6 +66,7 @@ impl<'a> TopUps<'a> {
             sent,
             last_sent: Instant::now().into(),
             waits_for_all: true.into(),
+            withheld_since: None.into(),
             failed,
             returned,
         }
@@ -79,7 +85,7 @@ impl<'a> TopUps<'a> {
                 return self.look_until_answered(send).await;
             }
             loop {
-                self.report.warn(self.look(&BTreeSet::new(), &send).await);
+                self.report.warn(self.act_on(self.read().await, &BTreeSet::new(), &send).await);
                 sleep(MARGIN_EVERY).await;
             }
         };
@@ -87,6 +93,7 @@ impl<'a> TopUps<'a> {
     }
 
     /// Looks again only if a top-up has failed or is overdue, since another asset may then be needed.
+    /// It first waits to see whether withheld credit comes back.
     async fn look_until_answered(&self, send: impl Fn(Decision)) -> Vec<Failure> {
         let mut tried = BTreeSet::new();
         let is_waiting = || self.sent.borrow().values().any(|it| it.unanswered > 0);
@@ -98,7 +105,14 @@ impl<'a> TopUps<'a> {
                 send(decision);
             };
             self.waits_for_all.set(true);
-            let troubles = self.look(&skipped, try_asset).await;
+            let read = self.read().await;
+            if let Ok(Some(situation)) = &read
+                && situation.awaits_withheld(self.cover)
+            {
+                sleep(MARGIN_EVERY).await;
+                continue;
+            }
+            let troubles = self.act_on(read, &skipped, try_asset).await;
             let overdue = self.last_sent.get() + Duration::from(UNSEEN_TIME_MAX);
             let next = overdue.max(Instant::now() + MARGIN_EVERY);
             while is_waiting() && Instant::now() < next {
@@ -110,8 +124,13 @@ impl<'a> TopUps<'a> {
         }
     }
 
-    async fn look(&self, skipped: &BTreeSet<AssetId>, send: impl FnMut(Decision)) -> Vec<Failure> {
-        match self.read().await {
+    async fn act_on(
+        &self,
+        read: Outcome<Option<Situation>>,
+        skipped: &BTreeSet<AssetId>,
+        send: impl FnMut(Decision),
+    ) -> Vec<Failure> {
+        match read {
             Ok(Some(situation)) => self.decide(&situation, skipped, send).await,
             Ok(None) => vec![],
             Err(failure) => vec![failure],
@@ -126,17 +145,13 @@ impl<'a> TopUps<'a> {
             !self.sent.borrow().is_empty() && self.last_sent.get().elapsed() < FOLLOW_TIME;
         if !follows && self.cover.shortfall(margin.equity, margin.maintenance) == Usd::ZERO {
             self.waits_for_all.set(false);
+            self.withheld_since.set(None);
             return Ok(None);
         }
         let (stamp, fresh) = links::live(client).await?;
         let read_at = Instant::now();
-        let (mut all, assets) = tokio::join!(
-            async {
-                client::whereabouts_on(client, &self.responsive(&fresh).await, owner, READ_WAIT)
-                    .await
-            },
-            from_venue(client.listed_assets()),
-        );
+        let ((mut all, undelivered), assets) =
+            tokio::join!(self.survey(&fresh), from_venue(client.listed_assets()),);
         let venue = &all.ledgers[0];
         let Some((margin, at)) = all.margin.zip(venue.at) else {
             return Err(venue_silent(venue.error.as_deref().unwrap_or_default()));
@@ -151,7 +166,36 @@ impl<'a> TopUps<'a> {
         sent.retain(|asset, it| it.unanswered > 0 || own[asset] != Progress::default());
         let now = stamp.after(read_at.elapsed().into()).max(at.stamp);
         let protocol = client.deployment().protocol;
-        Ok(Some(Situation { all, margin, assets, fresh, protocol, now, own }))
+        let mut situation = Situation {
+            all,
+            margin,
+            assets,
+            fresh,
+            protocol,
+            now,
+            own,
+            undelivered,
+            expects_withheld: false,
+        };
+        let since = self.withheld_since.get().unwrap_or(read_at);
+        self.withheld_since.set((situation.withheld() > Usd::ZERO).then_some(since));
+        let wait = WITHHELD_WAIT_MAX.min(Duration::from(protocol.seizure_window) / 20);
+        situation.expects_withheld = read_at - since < wait;
+        Ok(Some(situation))
+    }
+
+    /// The liens and claims, and the ledgers on which what seems to be a release may be a lock.
+    async fn survey(&self, fresh: &[LedgerId]) -> (Whereabouts, Vec<LedgerId>) {
+        let (client, homes) = (self.trader.client(), self.responsive(fresh).await);
+        let read = || client::whereabouts_on(client, &homes, self.trader.key(), READ_WAIT);
+        let all = read().await;
+        let doubtful = links::releasing(&all);
+        if doubtful.is_empty() || !client.venue().uses_gateway() {
+            return (all, vec![]);
+        }
+        let undelivered = links::undelivered(client, &doubtful).await;
+        // A lock that has been delivered meanwhile is now in its claim.
+        (read().await, undelivered)
     }
 
     /// Those of the `fresh` ledgers that answer in time. It asks for no proof, which can take a second.
@@ -161,21 +205,48 @@ impl<'a> TopUps<'a> {
             self.trader.client().ledgers()[1..].iter().filter(|it| fresh.contains(&it.id()));
         let mut answers: FuturesUnordered<_> =
             homes.map(async |home| (home, unproven.holdings(home.id()).await)).collect();
-        let (mut answered, mut deadline) = (vec![], Instant::now() + READ_WAIT);
-        while let Ok(Some((home, answer))) = timeout_at(deadline, answers.next()).await {
-            let Ok(holdings) = answer else { continue };
-            if self.can_pay(&holdings) && !self.waits_for_all.get() {
-                deadline = deadline.min(Instant::now() + STRAGGLER_WAIT);
+        let (mut answered, payable) = (vec![], RefCell::new(vec![]));
+        let gather = async {
+            while let Some((home, answer)) = answers.next().await {
+                let Ok(holdings) = answer else { continue };
+                payable.borrow_mut().extend(self.payable(&holdings));
+                answered.push(home.clone());
             }
-            answered.push(home.clone());
+        };
+        let give_up = async {
+            loop {
+                let earlier = payable.borrow().clone();
+                sleep(if earlier.is_empty() { STRAGGLER_WAIT / 10 } else { STRAGGLER_WAIT }).await;
+                if !earlier.is_empty() && !self.is_worth_waiting(fresh, &earlier).await {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            _ = timeout(READ_WAIT, gather) => {}
+            () = give_up, if !self.waits_for_all.get() => {}
         }
         answered
     }
 
-    fn can_pay(&self, Holdings { balances, keepers, .. }: &Holdings) -> bool {
+    /// Whether a `fresh` ledger has a cheaper asset than those known to be `payable`, and the margin
+    /// leaves time to hear from it.
+    async fn is_worth_waiting(&self, fresh: &[LedgerId], payable: &[AssetId]) -> bool {
+        let client = self.trader.client().without_proofs();
+        let read =
+            tokio::try_join!(client.listed_assets(), client.venue().margin(self.trader.key()));
+        read.is_ok_and(|(assets, margin)| {
+            let usable = assets.iter().map(|it| &it.asset).filter(|it| fresh.contains(&it.ledger));
+            let cheapest = usable.min_by_key(|it| (cost(it), !payable.contains(&it.id)));
+            cheapest.is_some_and(|it| !payable.contains(&it.id))
+                && !self.cover.is_urgent(margin.value)
+        })
+    }
+
+    fn payable(&self, Holdings { balances, keepers, .. }: &Holdings) -> Vec<AssetId> {
         let is_free = |asset| balances.iter().any(|it| it.asset == asset && it.free > Amount::ZERO);
-        let mut own = keepers.iter().filter(|it| it.key == self.trader.signer());
-        own.any(|it| it.budget > Amount::ZERO && is_free(it.asset))
+        let own = keepers.iter().filter(|it| it.key == self.trader.signer());
+        own.filter(|it| it.budget > Amount::ZERO && is_free(it.asset)).map(|it| it.asset).collect()
     }
 
     /// Meets the shortfall from the assets that are not `skipped`, and says why if it cannot.
