@@ -6,8 +6,8 @@ Found by an independent test of the clients.
 
 **Cause.** The fix for needless top-ups after a power cut counted withheld credit with no time limit.
 
-**Fix.** It counts for half of the shortest grace, from when the keeper first needs it. The age of the last echo cannot serve as the clock, since it includes the outage. So `--once` waits, if it has a link to top up over.
+**Fix.** It counts until its link has been silent for a quarter of the seizure window, and then for half of the shortest grace. Neither clock does alone. The silence includes the outage, so after a long one a link that is a moment late would cause a top-up. The short wait alone was tried, and topped up a sound account with 14 minutes of grace left.
 
-**Cost.** A link that is over 15 s late can cost a top-up that proves needless.
+**Cost.** After a long outage, a link that is over 15 s late can cost a top-up that proves needless.
 
 **Test.** `a_keeper_replaces_withheld_credit_that_does_not_come_back`.

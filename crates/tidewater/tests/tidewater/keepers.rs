@@ -301,22 +301,28 @@ async fn a_running_keeper_waits_for_a_cheaper_ledger_while_the_margin_allows() {
     let is_covered = async || kept.owner.account().await.unwrap().margin.equity >= Usd::whole(150);
     let ferro = async || kept.owner.holdings(LedgerId(2)).await.unwrap().keepers[0].budget;
     becomes(true, is_covered).await;
-    // A starved machine can spoil any one try, but a keeper that does not wait always picks FERRO.
-    becomes(true, async || {
+    // A starved machine can spoil any one try, and a pause in the middle of a look can save one.
+    let in_a_row = Cell::new(0);
+    becomes(3, async || {
         let before = ferro().await;
         saltmarsh.iter().for_each(|it| kept.rig.cluster.pause(*it));
         kept.release(2).await;
         sleep(Duration::from_secs(2)).await;
         saltmarsh.iter().for_each(|it| kept.rig.cluster.resume(*it));
         becomes(true, is_covered).await;
-        ferro().await == before
+        in_a_row.set(if ferro().await == before { in_a_row.get() + 1 } else { 0 });
+        in_a_row.get()
     })
     .await;
 }
 
 #[tokio::test]
 async fn a_keeper_replaces_withheld_credit_that_does_not_come_back() {
-    let kept = Kept::start(1_000, |plan| plan.collateral_ledgers = 2).await;
+    let kept = Kept::start(1_000, |plan| {
+        plan.collateral_ledgers = 2;
+        plan.protocol.seizure_window = Span::seconds(160);
+    })
+    .await;
     kept.approve_ferro().await;
     kept.rig.cluster.kill_all(kept.rig.leader_first(SALTMARSH).await.iter().copied());
     kept.cut_the_venues_power().await;

@@ -496,6 +496,8 @@ async fn a_breach_from_while_the_gateway_was_down_reaches_the_webhook() {
     rig.move_price(Price::whole(92)).await;
     let is_whole = |it: &Position| it.size == Size::whole(10);
     becomes(false, async || owner.account().await.unwrap().positions.iter().any(is_whole)).await;
+    // Replicas resume a feed for ten seconds.
+    tokio::time::sleep(Span::seconds(15).into()).await;
     start_gateway(rig).await;
     becomes(json!("breach"), async || next_code()).await;
 }

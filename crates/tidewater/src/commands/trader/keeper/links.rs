@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Client, Whereabouts};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Amount, LedgerId, LinkView, Span, Stamp};
+use wire::{Amount, LedgerId, LinkView, Protocol, Span, Stamp};
 
 use super::top_ups::{STRAGGLER_WAIT, from_venue};
 use crate::commands::trader::READ_WAIT;
@@ -13,25 +13,35 @@ use crate::failure::Outcome;
 
 const POLL: Duration = Duration::from_millis(50);
 
-/// The venue's clock, and the ledgers from which a lock would soon give credit. Just after an outage
-/// of the venue there are none, so the first is waited for, and the others for a moment more.
-pub async fn live(client: &Client) -> Outcome<(Stamp, Vec<LedgerId>)> {
-    let (stale_after, mut deadline) = (client.deployment().protocol.stale_after, None);
+pub struct Links {
+    /// The venue's clock.
+    pub stamp: Stamp,
+    /// The ledgers from which a lock would soon give credit.
+    pub fresh: Vec<LedgerId>,
+    /// Those heard within a quarter of the seizure window, so that at least half of any grace is left.
+    pub recent: Vec<LedgerId>,
+}
+
+/// Just after an outage of the venue no link is fresh, so the first is waited for, and the others for
+/// a moment more.
+pub async fn live(client: &Client) -> Outcome<Links> {
+    let Protocol { stale_after, seizure_window, .. } = client.deployment().protocol;
+    let mut deadline = None;
     loop {
         let (overview, proven) = tokio::try_join!(
             from_venue(client.venue().overview()),
             from_venue(client.proven_state(LedgerId::VENUE, Stamp(0))),
         )?;
-        let is_borne_out = |peer: &LedgerId| {
-            let lag = proven.as_ref().map(|state| state.link(*peer)?.lag);
-            lag.is_none_or(|lag| lag.is_some_and(|it| it <= stale_after))
+        let has_echoed = |link: &LinkView, within: Span| {
+            let lag = proven.as_ref().map_or(link.lag, |state| state.link(link.peer)?.lag);
+            lag.is_some_and(|it| it <= within)
         };
+        let is_borne_out = |link: &LinkView| proven.is_none() || has_echoed(link, stale_after);
         let open = Vec::from_iter(overview.value.links.iter().filter(|it| is_open(it)));
         let live = Vec::from_iter(
             open.iter()
-                .filter(|it| is_heard(it, stale_after))
-                .map(|it| it.peer)
-                .filter(is_borne_out),
+                .filter(|it| is_heard(it, stale_after) && is_borne_out(it))
+                .map(|it| it.peer),
         );
         let now = Instant::now();
         let until = match live.is_empty() {
@@ -39,7 +49,9 @@ pub async fn live(client: &Client) -> Outcome<(Stamp, Vec<LedgerId>)> {
             false => deadline.unwrap_or(now).min(now + STRAGGLER_WAIT),
         };
         if live.len() == open.len() || now >= until {
-            return Ok((overview.at.stamp, live));
+            let recent = open.iter().filter(|it| has_echoed(it, Span(seizure_window.0 / 4)));
+            let recent = recent.map(|it| it.peer).collect();
+            return Ok(Links { stamp: overview.at.stamp, fresh: live, recent });
         }
         deadline = Some(until);
         sleep(POLL).await;

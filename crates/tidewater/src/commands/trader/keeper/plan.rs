@@ -42,7 +42,9 @@ pub struct Situation {
     pub own: BTreeMap<AssetId, Progress>,
     /// The ledgers that may have sent locks which a gateway does not list.
     pub undelivered: Vec<LedgerId>,
-    /// Whether the credit that the venue withholds after its own power cut is still expected back.
+    /// The ledgers whose credit is expected back, if the venue withholds it after its own power cut.
+    pub recent: Vec<LedgerId>,
+    /// Whether that of the others still is.
     pub expects_withheld: bool,
 }
 
@@ -97,27 +99,37 @@ impl Situation {
     /// What is on its way over a fresh link counts, so that it is not sent twice. Over a stale one,
     /// only a top-up of a moment ago does. Withheld credit counts while it is expected back.
     pub fn shortfall(&self, cover: Cover) -> Usd {
-        self.shortfall_with(cover, if self.expects_withheld { self.withheld() } else { Usd::ZERO })
+        self.shortfall_with(
+            cover,
+            if self.expects_withheld { self.long_withheld() } else { Usd::ZERO },
+        )
     }
 
-    /// Whether a top-up would be tried now, but for the withheld credit.
+    /// Whether a top-up would be tried now, but for credit that has long been withheld.
     pub fn awaits_withheld(&self, cover: Cover) -> bool {
         let is_covered = self.shortfall(cover) == Usd::ZERO;
         is_covered && !self.fresh.is_empty() && self.shortfall_with(cover, Usd::ZERO) > Usd::ZERO
     }
 
-    fn shortfall_with(&self, cover: Cover, withheld: Usd) -> Usd {
+    fn shortfall_with(&self, cover: Cover, long_withheld: Usd) -> Usd {
         let on_its_way = |asset: &Asset| match self.fresh.contains(&asset.ledger) {
             true => self.arriving(asset.id),
             false => self.own.get(&asset.id).map_or(0, |it| it.awaited),
         };
         let credit = |it: &ListedAsset| Some(Usd(on_its_way(&it.asset) * credit_each(it)? / MICRO));
         let arriving: Usd = self.assets.iter().filter_map(credit).sum();
+        let withheld = long_withheld + self.withheld(|ledger| self.recent.contains(ledger));
         cover.shortfall(self.margin.equity + arriving + withheld, self.margin.maintenance)
     }
 
-    pub fn withheld(&self) -> Usd {
-        withheld_credit(self.all.liens.iter().filter_map(|it| it.claim), &self.assets)
+    /// The credit that is withheld on links that have long been silent.
+    pub fn long_withheld(&self) -> Usd {
+        self.withheld(|ledger| !self.recent.contains(ledger))
+    }
+
+    fn withheld(&self, on: impl Fn(&LedgerId) -> bool) -> Usd {
+        let claims = self.all.liens.iter().filter(|it| on(&it.id.ledger)).filter_map(|it| it.claim);
+        withheld_credit(claims, &self.assets)
     }
 
     /// The millionths of `asset` on their way to the venue. Its ledger's list of those has no proof,
@@ -207,7 +219,7 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
             totals,
         };
         let margin = Margin { maintenance: Usd::whole(100), ..Margin::default() };
-        let (fresh, now, own, undelivered) = Default::default();
+        let (fresh, now, own, undelivered, recent) = Default::default();
         let mut situation = Situation {
             all,
             margin,
@@ -217,6 +229,7 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
             now,
             own,
             undelivered,
+            recent,
             expects_withheld: true,
         };
         let cover = Cover { below: Rate::whole(2), to: Rate::whole(3) };

@@ -33,7 +33,7 @@ const FOLLOW_TIME: Duration = Duration::from_secs(20);
 const FAILED_WAIT: Duration = Duration::from_secs(30);
 /// How long an asset is left alone once the venue has sent a top-up back, which wastes the budget.
 const RETURNED_WAIT: Duration = Duration::from_secs(600);
-/// The longest that withheld credit is waited for. The grace in which it holds off liquidation can be
+/// How long withheld credit is waited for once its link has long been silent. Its grace can then be
 /// as short as 30 s, or a tenth of the seizure window, and half of that is kept for the top-up.
 const WITHHELD_WAIT_MAX: Duration = Duration::from_secs(15);
 
@@ -47,7 +47,7 @@ pub struct TopUps<'a> {
     /// Whether a slow ledger is worth waiting for. It is if the last look found too little, if no look
     /// may follow, and at the first, when a new connection takes several round trips.
     waits_for_all: Cell<bool>,
-    /// Since when each look has found credit withheld.
+    /// Since when each look has found credit withheld on a link that has long been silent.
     withheld_since: Cell<Option<Instant>>,
     failed: RefCell<BTreeMap<AssetId, Instant>>,
     returned: RefCell<BTreeMap<AssetId, Instant>>,
@@ -148,7 +148,7 @@ impl<'a> TopUps<'a> {
             self.withheld_since.set(None);
             return Ok(None);
         }
-        let (stamp, fresh) = links::live(client).await?;
+        let links::Links { stamp, fresh, recent } = links::live(client).await?;
         let read_at = Instant::now();
         let ((mut all, undelivered), assets) =
             tokio::join!(self.survey(&fresh), from_venue(client.listed_assets()),);
@@ -175,10 +175,11 @@ impl<'a> TopUps<'a> {
             now,
             own,
             undelivered,
+            recent,
             expects_withheld: false,
         };
         let since = self.withheld_since.get().unwrap_or(read_at);
-        self.withheld_since.set((situation.withheld() > Usd::ZERO).then_some(since));
+        self.withheld_since.set((situation.long_withheld() > Usd::ZERO).then_some(since));
         let wait = WITHHELD_WAIT_MAX.min(Duration::from(protocol.seizure_window) / 20);
         situation.expects_withheld = read_at - since < wait;
         Ok(Some(situation))
