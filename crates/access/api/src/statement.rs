@@ -123,26 +123,25 @@ async fn collateral_statement(
     let ends = closings.iter().map(|it| it.as_ref().map(|(at, _)| *at));
     let ends = Vec::from_iter(homes.into_iter().zip(ends));
     let headers = headers(&archive, period, &ends, may_lack_a_ledger).await?;
-    let retired =
-        if may_lack_a_ledger { None } else { retired_headers(&archive, period, &ends).await };
+    let silent = Vec::from_iter(ends.iter().filter(|(_, end)| end.is_none()).map(|it| it.0));
+    let are_retired = join_all(silent.iter().map(|it| archive.gateway.has_retired(*it))).await;
+    let retired = Vec::from_iter(silent.iter().zip(are_retired).filter(|it| it.1).map(|it| *it.0));
+    let is_rest_current = !may_lack_a_ledger && retired == silent;
+    let of_retired = retired_headers(&archive, period, &retired).filter(|_| is_rest_current);
     let statement =
-        archive.read(move |it| it.collateral_statement(owner, period, closings)).await?;
-    Ok((headers, retired, body(archive, statement, ending).await?))
+        archive.read(move |it| it.collateral_statement(owner, period, closings, &retired)).await?;
+    Ok((headers, of_retired, body(archive, statement, ending).await?))
 }
 
-/// Names the ledgers that did not answer, if there are any and the venue has retired them all, and
-/// says how far they are known.
-async fn retired_headers(
+/// Names the `retired` ledgers that did not answer, if there are any, and says how far they are known.
+fn retired_headers(
     archive: &Archive,
     period: Period,
-    ends: &[(LedgerId, Option<BlockInfo>)],
+    retired: &[LedgerId],
 ) -> Option<AppendHeaders<Vec<(&'static str, String)>>> {
     let (gateway, history) = (&archive.gateway, archive.history().ok()?);
     let (mut names, mut stamps) = (vec![], vec![]);
-    for &(home, _) in ends.iter().filter(|(_, end)| end.is_none()) {
-        if !gateway.has_retired(home).await {
-            return None;
-        }
+    for &home in retired {
         names.push(gateway.deployment().ledgers[home.index()].name.as_str());
         stamps.push(history.coverage(home).stamp);
     }

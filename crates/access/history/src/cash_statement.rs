@@ -67,7 +67,11 @@ impl History {
         closing: Option<Closing>,
     ) -> Result<Statement, Error> {
         let history = &self.pinned();
-        let venue = history.readable(LedgerId::VENUE);
+        let venue = match account {
+            // Its fees are not entries.
+            Key::FUND => history.readable(LedgerId::VENUE),
+            _ => history.readable_entries(LedgerId::VENUE),
+        };
         let end = venue.end(LedgerId::VENUE, closing.as_ref().map(|it| it.at))?;
         let (names, closing) = match closing {
             Some(it) => (it.names, Some((it.margin, it.positions))),

@@ -6,6 +6,9 @@
 //!
 //! What moved in a gap may show only much later. So with gaps, a first pass over all entries finds
 //! the differences, and the statement then has each at the end of its gap.
+//!
+//! Without a ledger's holdings, its totals after a gap are unknown. The statement is then refused,
+//! unless that ledger is retired and may never answer. In that case those totals are left empty.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -31,8 +34,8 @@ struct Line {
     asset: String,
     free_change: Option<Units>,
     locked_change: Option<Units>,
-    free: Units,
-    locked: Units,
+    free: Option<Units>,
+    locked: Option<Units>,
     lien: Option<LienId>,
     counterparty: Option<Key>,
     payout: Option<u64>,
@@ -54,6 +57,7 @@ struct Home {
     progress: Progress,
     end: At,
     holdings: Option<Holdings>,
+    is_retired: bool,
 }
 
 /// One asset's running totals.
@@ -98,15 +102,18 @@ impl History {
         owner: Key,
         period: Period,
         closings: Vec<Option<(BlockInfo, Holdings)>>,
+        retired: &[LedgerId],
     ) -> Result<Statement, Error> {
         let history = &self.pinned();
         let home = |(ledger, closing): (LedgerId, Option<(BlockInfo, Holdings)>)| {
-            let (progress, (at, holdings)) = (history.readable(ledger), closing.unzip());
-            Ok((ledger, Home { end: progress.end(ledger, at)?, progress, holdings }))
+            let (progress, (at, holdings)) = (history.readable_entries(ledger), closing.unzip());
+            let (end, is_retired) = (progress.end(ledger, at)?, retired.contains(&ledger));
+            Ok((ledger, Home { end, progress, holdings, is_retired }))
         };
         let homes = (1..).map(LedgerId).zip(closings).map(home).collect::<Result<_, Error>>()?;
         let (names, (totals, sheet)) = (self.names()?, Default::default());
         let mut book = Collateral { is_first_pass: false, homes, period, names, totals, sheet };
+        book.homes.retain(|_, home| !home.is_left_out_of(period));
         if book.homes.values().any(|home| !home.progress.gaps.is_empty()) {
             book.totals = book.first_pass(history, owner)?;
         }
@@ -116,7 +123,10 @@ impl History {
 
 impl Book for Collateral {
     fn prepare(&mut self) -> Result<bool, Error> {
-        self.homes.values().try_for_each(|it| it.require_known_ends(self.period)).map(|()| false)
+        for home in self.homes.values() {
+            home.require_known_ends(self.period).and(home.require_checked(self.period))?;
+        }
+        Ok(false)
     }
 
     fn add(&mut self, row: &Row) -> Result<(), Error> {
@@ -165,6 +175,11 @@ impl Book for Collateral {
     fn close(&mut self) -> Result<(), Error> {
         let mut held = BTreeMap::<AssetId, (Units, Units)>::new();
         for (&ledger, home) in &self.homes {
+            if home.unchecked_gap().is_some_and(|gap| !self.period.has_ended_by(gap.start)) {
+                for asset in self.names.assets_of(ledger) {
+                    self.totals.entry(asset).or_insert(Totals { ledger, ..Totals::default() });
+                }
+            }
             let holdings = home.holdings.iter().filter(|_| !self.period.has_ended_by(home.end.1));
             let free = holdings
                 .clone()
@@ -181,7 +196,6 @@ impl Book for Collateral {
         for asset in Vec::from_iter(self.totals.keys().copied()) {
             let Home { end, ref holdings, .. } = self.homes[&self.totals[&asset].ledger];
             let (to, is_known) = (self.period.to.filter(|to| *to <= end.1), holdings.is_some());
-            self.homes[&self.totals[&asset].ledger].require_checked(self.period)?;
             self.pass_to(asset, end)?;
             self.open(asset, end.1);
             let totals = self.totals_of(asset);
@@ -325,21 +339,31 @@ impl Collateral {
         let ((free_change, locked_change), totals) = (change.unzip(), self.totals_of(asset));
         totals.free += free_change.unwrap_or_default();
         totals.locked += locked_change.unwrap_or_default();
-        if let Totals { is_open: true, now: (block, stamp), free, locked, .. } = *totals
+        if let Totals { is_open: true, ledger, now: (block, stamp), free, locked, .. } = *totals
             && !self.is_first_pass
         {
             let (time, asset) = (time(stamp), self.names.asset(asset));
-            self.sheet.lines.push(Line {
-                time,
-                block,
-                asset,
-                free_change,
-                locked_change,
-                free,
-                locked,
-                ..line
-            });
+            let (free, locked) = (Some(free), Some(locked));
+            let line =
+                Line { time, block, asset, free_change, locked_change, free, locked, ..line };
+            let gap = self.homes[&ledger].unchecked_gap();
+            let is_known = gap.is_none_or(|gap| block <= gap.blocks.after && stamp <= gap.start);
+            self.sheet.lines.push(if is_known { line } else { line.without_totals() });
         }
+    }
+}
+
+impl Line {
+    /// Leaves out the totals, and any change that was worked out from them.
+    fn without_totals(mut self) -> Self {
+        let is_bound = matches!(self.kind.as_str(), "opening" | "closing");
+        if is_bound || self.kind == "not_recorded" {
+            (self.free_change, self.locked_change) = (None, None);
+        }
+        if is_bound {
+            self.kind += "_unknown";
+        }
+        Self { free: None, locked: None, ..self }
     }
 }
 
@@ -355,15 +379,23 @@ impl Home {
         }
     }
 
-    /// Only the holdings show what moved in a gap, so without them no range starts or ends after one.
-    fn require_checked(&self, Period { from, to }: Period) -> Result<(), Error> {
-        let last_bound = from.max(to.filter(|to| *to <= self.end.1));
-        match self.progress.gaps_between(0, self.end.0) {
-            Some(gap) if self.holdings.is_none() && last_bound > Some(gap.start) => {
+    /// Its gaps as one, if there are no holdings to show what moved in them.
+    fn unchecked_gap(&self) -> Option<Gap> {
+        self.progress.gaps_between(0, self.end.0).filter(|_| self.holdings.is_none())
+    }
+
+    fn require_checked(&self, period: Period) -> Result<(), Error> {
+        match self.unchecked_gap() {
+            Some(gap) if !self.is_retired && !period.has_ended_by(gap.start) => {
                 Err(gap.not_recorded())
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether it was gone before `period`, and has neither a line nor a total to give.
+    fn is_left_out_of(&self, period: Period) -> bool {
+        self.is_retired && self.unchecked_gap().is_some() && period.starts_after(self.end.1)
     }
 }
 

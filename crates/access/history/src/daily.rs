@@ -3,6 +3,7 @@
 //! A statement never changes once it is made, and its SHA-256 is in a file beside it. One that 0.3.0
 //! made gets that once it has two copies that agree.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use crate::{Error, durable};
 
 pub const FOLDER: &str = "backing";
 pub const EXTENSION: &str = "backing";
+const CHECKSUM: &str = "sha256";
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -23,22 +25,40 @@ enum State {
     Damaged,
 }
 
+/// What a copy does with the statements that its target already has.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Existing {
+    Trust,
+    /// Reads them, and replaces any that is damaged.
+    Mend,
+    /// Also sets aside any that differs, since a gateway that lacks the day's statement makes another.
+    Replace,
+}
+
 /// Writes a statement and its checksum. Each is synced and read back before it takes its name.
 pub fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
     // The checksum of an earlier statement of that day must be gone from the disk first.
     durable::remove_if_there(&checksum_path(path))?;
+    write_with_checksum(path, bytes)
+}
+
+fn write_with_checksum(path: &Path, bytes: &[u8]) -> io::Result<()> {
     durable::create_folder(folder_of(path))?;
     write(path, bytes)?;
     write(&checksum_path(path), &checksum(bytes))
 }
 
-/// Copies the statements that the history or backup `to` lacks, and counts them in `copied`. With
-/// `mend`, it also reads those that it has, and replaces any that is damaged.
-pub(crate) fn copy(from: &Path, to: &Path, mend: bool, copied: &mut usize) -> Result<(), Error> {
+/// Copies the statements that the history or backup `to` lacks, and counts them in `copied`.
+pub(crate) fn copy(
+    from: &Path,
+    to: &Path,
+    existing: Existing,
+    copied: &mut usize,
+) -> Result<(), Error> {
     let mut result = Ok(());
     for name in names(from)? {
         let [original, copy] = [from, to].map(|it| it.join(FOLDER).join(&name));
-        if !mend && copy.try_exists()? && checksum_path(&copy).try_exists()? {
+        if existing == Existing::Trust && copy.try_exists()? && checksum_path(&copy).try_exists()? {
             continue;
         }
         match (state(&original)?, state(&copy)?) {
@@ -47,8 +67,17 @@ pub(crate) fn copy(from: &Path, to: &Path, mend: bool, copied: &mut usize) -> Re
                 continue;
             }
             (_, State::Damaged | State::Missing) => {
-                save(&copy, &fs::read(&original)?)?;
+                write_with_checksum(&copy, &fs::read(&original)?)?;
                 *copied += 1;
+            }
+            (State::Sound, _) if existing == Existing::Replace => {
+                let (first, remade) = (fs::read(&original)?, fs::read(&copy)?);
+                if first != remade {
+                    let aside = format!("replaced-{}", hex::encode(&Sha256::digest(&remade)[..4]));
+                    write(&copy.with_added_extension(aside), &remade)?;
+                    write_with_checksum(&copy, &first)?;
+                    *copied += 1;
+                }
             }
             _ => {}
         }
@@ -61,17 +90,19 @@ pub(crate) fn copy(from: &Path, to: &Path, mend: bool, copied: &mut usize) -> Re
 pub(crate) fn verify(history: &Path) -> Result<(), Error> {
     for name in names(history)? {
         let path = history.join(FOLDER).join(name);
-        if state(&path)? == State::Damaged {
+        if matches!(state(&path)?, State::Damaged | State::Missing) {
             return Err(Error::StatementDamaged(path));
         }
     }
     Ok(())
 }
 
-fn names(history: &Path) -> io::Result<Vec<String>> {
-    let mut names = durable::names_in(&history.join(FOLDER))?;
-    names.retain(|it| Path::new(it).extension().is_some_and(|it| it == EXTENSION));
-    Ok(names)
+/// The statements that a folder has, or has a checksum of.
+fn names(history: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let files = durable::names_in(&history.join(FOLDER))?.into_iter().map(PathBuf::from);
+    let known =
+        files.filter(|it| it.extension().is_some_and(|it| it == EXTENSION || it == CHECKSUM));
+    Ok(known.map(|it| it.with_extension(EXTENSION)).collect())
 }
 
 /// A statement that the disk cannot read is damaged too.
@@ -114,7 +145,7 @@ fn checksum(bytes: &[u8]) -> Vec<u8> {
 }
 
 fn checksum_path(statement: &Path) -> PathBuf {
-    statement.with_extension("sha256")
+    statement.with_extension(CHECKSUM)
 }
 
 fn folder_of(path: &Path) -> &Path {

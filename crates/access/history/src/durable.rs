@@ -7,9 +7,20 @@ use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
 
+/// Sees each file or folder that is about to be synced, so that a test can model a power cut.
+#[cfg(feature = "faults")]
+pub static BEFORE_SYNC: std::sync::OnceLock<fn(&File)> = std::sync::OnceLock::new();
+
 /// Syncs a file's bytes, or the names in a folder.
 pub(crate) fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    sync_file(&File::open(path)?)
+}
+
+/// Every sync but SQLite's own goes through here.
+pub(crate) fn sync_file(file: &File) -> io::Result<()> {
+    #[cfg(feature = "faults")]
+    BEFORE_SYNC.get().inspect(|observe| observe(file));
+    file.sync_all()
 }
 
 /// Syncs a folder and those above it on the same disk, since whoever made them may not have.
@@ -20,7 +31,7 @@ pub(crate) fn sync_with_parents(folder: &Path) -> io::Result<()> {
         match File::open(parent) {
             Ok(parent) if parent.metadata()?.dev() != disk => break,
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
-            parent => parent?.sync_all()?,
+            parent => sync_file(&parent?)?,
         }
     }
     Ok(())
@@ -35,7 +46,7 @@ pub(crate) fn create_folder(folder: &Path) -> io::Result<()> {
 pub(crate) fn replace(folder: &Path, name: &str, text: &str) -> io::Result<()> {
     let draft = folder.join(format!(".{name}.copying"));
     let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
+    file.write_all(text.as_bytes()).and_then(|()| sync_file(&file))?;
     fs::rename(draft, folder.join(name))?;
     sync(folder)
 }
@@ -60,7 +71,7 @@ pub(crate) fn evict(file: &File) -> io::Result<()> {
 }
 
 pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
-    file.sync_all().and_then(|()| evict(file))
+    sync_file(file).and_then(|()| evict(file))
 }
 
 pub(crate) fn misread(copy: &Path) -> io::Error {

@@ -47,8 +47,13 @@ pub enum Error {
     )]
     UnconfirmedBackup(PathBuf),
     #[error(
-        "{0} differs from its SHA-256; put it back with `tidewater history restore`, or delete it \
-         if no sound copy is left"
+        "{0} is damaged; the backup can still be restored, and `tidewater history backup` with \
+         --replace-lost gives it a new id"
+    )]
+    BackupIdDamaged(PathBuf),
+    #[error(
+        "{0} is missing or differs from its SHA-256; put it back with `tidewater history restore`, \
+         or delete it and its .sha256 file if no sound copy is left"
     )]
     StatementDamaged(PathBuf),
     #[error("done in part: {0}")]
@@ -84,6 +89,7 @@ impl Error {
             Self::Damaged(_)
                 | Self::SegmentDamaged { .. }
                 | Self::LiveFileDamaged { .. }
+                | Self::BackupIdDamaged(_)
                 | Self::StatementDamaged(_)
                 | Self::Unbalanced { .. }
         )

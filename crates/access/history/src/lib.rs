@@ -53,6 +53,8 @@ mod writer;
 
 pub use candles::{Candle, Interval};
 pub use cash_statement::Closing;
+#[cfg(feature = "faults")]
+pub use durable::BEFORE_SYNC;
 pub use entry::{Entry, Kind, PAGE_MAX, Page, Paging, Proven};
 pub use error::Error;
 pub use explanation::{Explanation, Incident};

@@ -2,20 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use wire::{AssetId, Deployment, Event, Listings, MarketId, Operation};
+use wire::{Asset, AssetId, Deployment, Event, LedgerId, Listings, MarketId, Operation};
 
 /// The names of markets and assets. One that is not known goes by its number.
 #[derive(Clone, Debug, Default)]
 pub struct Names {
     markets: BTreeMap<MarketId, String>,
-    assets: BTreeMap<AssetId, String>,
+    assets: BTreeMap<AssetId, Asset>,
 }
 
 impl Names {
     pub(crate) fn at_founding(deployment: &Deployment) -> Self {
         Self {
             markets: deployment.markets.iter().map(|it| (it.id, it.name.clone())).collect(),
-            assets: deployment.assets.iter().map(|it| (it.id, it.name.clone())).collect(),
+            assets: deployment.assets.iter().map(|it| (it.id, it.clone())).collect(),
         }
     }
 
@@ -23,8 +23,10 @@ impl Names {
     pub(crate) fn learn(&mut self, event: &Event) -> bool {
         let Event::Operated { operation } = event else { return false };
         match &**operation {
-            Operation::SetMarket { market } => self.markets.insert(market.id, market.name.clone()),
-            Operation::SetAsset { asset } => self.assets.insert(asset.id, asset.name.clone()),
+            Operation::SetMarket { market } => {
+                _ = self.markets.insert(market.id, market.name.clone())
+            }
+            Operation::SetAsset { asset } => _ = self.assets.insert(asset.id, asset.clone()),
             _ => return false,
         };
         true
@@ -39,7 +41,11 @@ impl Names {
     }
 
     pub(crate) fn asset(&self, id: AssetId) -> String {
-        self.assets.get(&id).cloned().unwrap_or_else(|| id.to_string())
+        self.assets.get(&id).map_or_else(|| id.to_string(), |it| it.name.clone())
+    }
+
+    pub(crate) fn assets_of(&self, home: LedgerId) -> impl Iterator<Item = AssetId> {
+        self.assets.values().filter(move |it| it.ledger == home).map(|it| it.id)
     }
 }
 
@@ -47,7 +53,7 @@ impl From<Listings> for Names {
     fn from(Listings { markets, assets, .. }: Listings) -> Self {
         Self {
             markets: markets.into_iter().map(|it| (it.market.id, it.market.name)).collect(),
-            assets: assets.into_iter().map(|it| (it.asset.id, it.asset.name)).collect(),
+            assets: assets.into_iter().map(|it| (it.asset.id, it.asset)).collect(),
         }
     }
 }

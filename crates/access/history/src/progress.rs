@@ -20,6 +20,13 @@ const TERMS_KEPT: usize = 256;
 /// A block's number and stamp.
 pub(crate) type At = (u64, Stamp);
 
+/// For each term, the block before it. Blocks in a gap or a summary have no term.
+pub(crate) type Terms = Vec<(u64, Option<u64>)>;
+
+pub(crate) fn term_in(terms: &Terms, block: u64) -> Option<u64> {
+    terms.iter().rfind(|(after, _)| *after < block)?.1
+}
+
 /// Which of a ledger's blocks the history holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Coverage {
@@ -67,8 +74,8 @@ pub(crate) struct Progress {
     pub orders_missed: Option<Stamp>,
     /// The runs of blocks that came as summaries, each with the stamp of its last.
     pub summarised: Vec<(Blocks, Stamp)>,
-    /// For each of the newest terms, the block before it. Blocks in a gap or a summary have no term.
-    pub terms: Vec<(u64, Option<u64>)>,
+    /// The newest terms.
+    pub terms: Terms,
     /// After a restore that left no block to compare: the last one that is surely the ledger's. A gap
     /// that comes next begins there. If none does, the ledger's records start at a backup's snapshot.
     pub uncompared: Option<At>,
@@ -77,7 +84,8 @@ pub(crate) struct Progress {
     /// That of the last block stored, if it is known.
     #[borsh(deserialize_with = "unless_at_end")]
     pub height: Option<Height>,
-    #[borsh(serialize_with = "Branches::write_if_any", deserialize_with = "unless_at_end")]
+    /// It has a table of its own.
+    #[borsh(skip)]
     pub branches: Branches,
     /// If the ledger is gone and had blocks after the last one stored: the time by which they ended.
     #[borsh(skip)]
@@ -139,10 +147,15 @@ impl Progress {
         unseal("a ledger's position", &ledger, &sealed)
     }
 
+    pub fn load(database: &Connection, ledger: LedgerId) -> Result<Self, Error> {
+        let position: Self = Self::read(database, ledger)?;
+        Ok(Self { branches: Branches::load(database, ledger, position.undone.len())?, ..position })
+    }
+
     pub fn save(&self, database: &Connection, ledger: LedgerId) -> Result<(), Error> {
         let mut replace = database.prepare_cached("REPLACE INTO ledgers VALUES (?, ?)")?;
         replace.execute(params![ledger.0, seal(&ledger, self)])?;
-        Ok(())
+        self.branches.save(database, ledger, self.undone.len())
     }
 
     /// Moves on to `record`, unless it has been stored already.
@@ -162,10 +175,15 @@ impl Progress {
             let is_rewound = self.undone.last().is_some_and(|it| it.blocks.after == self.through);
             let start = if is_rewound { Stamp(0) } else { self.stamp };
             let sure = uncompared.filter(|it| it.0 < self.through);
-            self.add_gap(sure.unwrap_or((self.through, start)), previous, next);
-            self.enter_term(None);
+            let (after, start) = sure.unwrap_or((self.through, start));
             let missed = Blocks { after: self.through, through: previous };
-            self.branches.revive(missed, &self.restores, &self.undone);
+            if self.branches.revive(missed, record, &self.restores, &self.undone) {
+                self.add_gap((missed.after, start), previous, next);
+                self.branches.mark_whole(missed);
+            } else {
+                self.add_gap((after, start), previous, next);
+            }
+            self.enter_term(None);
             (self.through, self.orders_missed) =
                 (previous, self.orders_missed.max(Some(self.stamp)));
         }
@@ -189,6 +207,13 @@ impl Progress {
             gap.start = gap.start.min(inner.start);
         }
         self.gaps.push(gap);
+        self.branches.doubt_after(after);
+    }
+
+    /// The same for a reader that needs nothing but entries, to which a gap that has them all is none.
+    pub fn of_entries(mut self) -> Self {
+        self.gaps.retain(|gap| !self.branches.is_whole(gap.blocks));
+        self
     }
 
     /// Notes the term of the blocks that follow the last one stored.
@@ -201,7 +226,7 @@ impl Progress {
 
     /// The term of a block that has been stored, if it is known.
     pub fn term_of(&self, block: u64) -> Option<u64> {
-        self.terms.iter().rfind(|(after, _)| *after < block)?.1
+        term_in(&self.terms, block)
     }
 
     /// The last stored block whose number the ledger's `restores` have not given out again.
@@ -219,9 +244,11 @@ impl Progress {
 
     /// Takes in the ledger's `restores`, and moves back to block `kept`.
     pub fn rewind(&mut self, restores: &[Restore], kept: u64, last_entry: u64) {
-        let earlier = std::mem::replace(&mut self.restores, restores.to_vec());
+        let earlier = self.clone();
+        self.restores = restores.to_vec();
         if kept < self.through {
-            self.branches.leave(self.undone.len(), earlier, restores);
+            self.branches.leave(&earlier, restores);
+            self.branches.doubt_after(kept);
             let blocks = Blocks { after: kept, through: self.through };
             self.undone.push(Undone { blocks, last_entry });
             let cut = |blocks: &mut Blocks| {

@@ -243,6 +243,11 @@ impl History {
         self.absences().applied_to(ledger, self.progress(ledger))
     }
 
+    /// The same without the gaps that have all their entries.
+    pub(crate) fn readable_entries(&self, ledger: LedgerId) -> Progress {
+        self.absences().applied_to(ledger, self.progress(ledger).of_entries())
+    }
+
     /// What is [readable](Self::readable) of each ledger.
     pub(crate) fn ledgers(&self, store: &Store) -> Vec<Progress> {
         let ledgers = (0..).map(LedgerId).zip(self.shared.index.read().ledgers.clone());

@@ -368,14 +368,14 @@ fn add_ledgers(database: &mut Connection, deployment: &Deployment) -> Result<(),
 fn add_marks(database: &mut Connection, history: &History) -> Result<(), Error> {
     let batch = database.transaction()?;
     marks::create(&batch)?;
-    marks::cut_back(&history.store(&batch), &Progress::read(&batch, LedgerId::VENUE)?)?;
+    marks::cut_back(&history.store(&batch), &Progress::load(&batch, LedgerId::VENUE)?)?;
     Ok(batch.commit()?)
 }
 
 /// Rebuilds what is kept in memory.
 pub(crate) fn recover(snapshot: &Connection) -> Result<(Index, Log), Error> {
     let extent = Extent::load(snapshot)?;
-    let ledgers = (0..extent.ledgers).map(|id| Progress::read(snapshot, LedgerId(id)));
+    let ledgers = (0..extent.ledgers).map(|id| Progress::load(snapshot, LedgerId(id)));
     let (ledgers, mut order_names) = (ledgers.collect::<Result<_, _>>()?, OrderNames::default());
     let named_through = OrderNames::saved_through(snapshot)?;
     let heads = Heads::recover(snapshot, &extent, |row| {

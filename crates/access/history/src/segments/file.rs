@@ -122,7 +122,7 @@ impl FileWriter {
         segment.index = self.end_part(&encode(&self.index))?;
         let Summing { out, whole, .. } = self.parquet.into_inner()?;
         (segment.bytes, segment.sha256) = (out.metadata()?.len(), whole.finalize().into());
-        out.sync_all()
+        crate::durable::sync_file(&out)
     }
 
     fn end_group(&mut self) -> io::Result<()> {

@@ -113,6 +113,11 @@ impl Segment {
         folder.join(self.name() + ".unexplained")
     }
 
+    /// An empty file in a backup, which says that the original has never been sound enough to copy.
+    pub fn uncopied(&self, folder: &Path) -> PathBuf {
+        folder.join(self.name() + ".uncopied")
+    }
+
     /// Where its file is until the catalog has it.
     pub fn pending(&self, folder: &Path) -> PathBuf {
         folder.join(format!(".{}.pending", self.name()))

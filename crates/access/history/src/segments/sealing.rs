@@ -193,7 +193,7 @@ impl Sealer {
             file => file.map_err(|error| segment.damaged(error))?,
         };
         if self.verified != segment.number {
-            file.sync_all().and_then(|()| durable::sync(folder))?;
+            durable::sync_file(&file).and_then(|()| durable::sync(folder))?;
             if !is_sound(&file, segment) {
                 return Err(segment.damaged("it differs from its SHA-256"));
             }

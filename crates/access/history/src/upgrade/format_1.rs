@@ -17,7 +17,7 @@ use crate::heads::{Heads, SAVING_ENTRIES};
 use crate::progress::Progress;
 use crate::row::Label;
 use crate::writer::{connect, create};
-use crate::{Blocks, Error};
+use crate::{Blocks, Error, durable};
 
 /// How many entries are copied in one transaction.
 const BATCH_ENTRIES: u32 = 100_000;
@@ -41,16 +41,16 @@ pub(crate) fn from_format_1(
     complete(&batch, ledgers, extent)?;
     batch.commit()?;
     new.close().map_err(|(_, error)| error)?;
-    File::open(&draft)?.sync_all()?;
+    durable::sync(&draft)?;
 
     // This removes the old file's logs, which must never be applied to the new one. So they must
     // be gone from the disk before the new file takes the name.
     old.execute_batch("PRAGMA journal_mode = DELETE")?;
     old.close().map_err(|(_, error)| error)?;
     let folder = File::open(path.with_file_name("."))?;
-    folder.sync_all()?;
+    durable::sync_file(&folder)?;
     fs::rename(&draft, path)?;
-    Ok(folder.sync_all()?)
+    Ok(durable::sync_file(&folder)?)
 }
 
 fn progress(old: &Connection, ledger: LedgerId) -> Result<Progress, Error> {

@@ -39,7 +39,10 @@ fn no_range_of_collateral_starts_or_ends_where_a_lien_may_be_hidden() {
     let at = BlockInfo { number: 45, stamp: Stamp(450_000_000), ..BlockInfo::default() };
     let stated = |period| {
         let closings = vec![Some((at, Holdings::default()))];
-        writer.history().collateral_statement(BOB, period, closings)?.collect::<Result<Vec<_>, _>>()
+        writer
+            .history()
+            .collateral_statement(BOB, period, closings, &[])?
+            .collect::<Result<Vec<_>, _>>()
     };
     for period in [blocks(12, 18), blocks(12, 40), blocks(0, 18), blocks(0, 5)] {
         assert!(matches!(stated(period), Err(Error::NotRecorded { .. })), "{period:?}");

@@ -1,6 +1,6 @@
 //! The collateral statement, and explanations of what the venue's own tests cannot easily stage.
 
-use tidewater_history::{Error, Incident, Period, Writer};
+use tidewater_history::{Error, Incident, Period, Statement, Writer};
 use wire::*;
 
 use crate::fixture::*;
@@ -27,7 +27,10 @@ fn stated(writer: &Writer, period: Period, free: u64, locked: u64) -> Result<Str
     let at = BlockInfo { number: coverage.through, stamp: coverage.stamp, ..BlockInfo::default() };
     let balances = vec![Balance { asset: FERRO, free }];
     let holdings = Holdings { balances, liens: vec![lien(locked)], keepers: vec![] };
-    let pieces = history.collateral_statement(ADA, period, vec![Some((at, holdings))])?;
+    lines_of(history.collateral_statement(ADA, period, vec![Some((at, holdings))], &[])?)
+}
+
+fn lines_of(pieces: Statement) -> Result<String, Error> {
     let csv = String::from_utf8(pieces.collect::<Result<Vec<_>, _>>()?.concat()).unwrap();
     let cells = |line: &str| Vec::from_iter(line.split(','))[1..8].join(",").replace(",FERRO", "");
     Ok(Vec::from_iter(csv.lines().skip(1).map(cells)).join(" "))
@@ -59,7 +62,8 @@ fn funds_from_before_transfers_were_recorded_are_shown_and_a_later_difference_is
 #[test]
 fn a_statement_with_no_line_has_its_header() {
     let (_folder, writer) = open();
-    let pieces = writer.history().collateral_statement(ADA, Period::default(), vec![None]).unwrap();
+    let pieces =
+        writer.history().collateral_statement(ADA, Period::default(), vec![None], &[]).unwrap();
     assert_eq!(
         pieces.flat_map(Result::unwrap).map(char::from).collect::<String>(),
         "time,block,kind,asset,free_change,locked_change,free,locked,lien,counterparty,payout\n"
@@ -101,11 +105,41 @@ fn no_range_opens_with_a_figure_that_a_gap_may_have_changed() {
     // The lock of 30 shows only in the holdings, so it may be of either gap.
     assert!(matches!(stated(&writer, seconds(6, 99), 73, 30), Err(Error::NotRecorded { .. })));
     let without_holdings = |period| {
-        let pieces = writer.history().collateral_statement(ADA, period, vec![None]).unwrap();
+        let pieces = writer.history().collateral_statement(ADA, period, vec![None], &[]).unwrap();
         pieces.collect::<Result<Vec<_>, _>>()
     };
     assert!(matches!(without_holdings(seconds(5, 6)), Err(Error::NotRecorded { .. })));
-    assert!(without_holdings(seconds(0, 1)).is_ok() && without_holdings(Period::default()).is_ok());
+    assert!(without_holdings(seconds(0, 1)).is_ok());
+}
+
+#[test]
+fn while_a_ledger_is_silent_no_owners_statement_goes_past_its_gap() {
+    let (_folder, mut writer) = open();
+    store(&mut writer, 1, vec![]);
+    (5..9).for_each(|number| store(&mut writer, number, vec![received(1, number)]));
+    for (owner, period) in [(ADA, Period::default()), (BOB, seconds(6, 8))] {
+        let mut pieces =
+            writer.history().collateral_statement(owner, period, vec![None], &[]).unwrap();
+        assert!(pieces.any(|it| matches!(it, Err(Error::NotRecorded { .. }))), "{period:?}");
+    }
+}
+
+#[test]
+fn a_retired_ledger_has_no_totals_after_a_gap_and_no_part_in_a_later_range() {
+    let (_folder, mut writer) = open();
+    store(&mut writer, 1, vec![received(100, 100)]);
+    store(&mut writer, 5, vec![]);
+    store(&mut writer, 6, vec![received(1, 71)]);
+    let stated = |owner, period| {
+        let statement = writer.history().collateral_statement(owner, period, vec![None], &[FERROW]);
+        lines_of(statement.unwrap()).unwrap()
+    };
+    assert_eq!(
+        stated(ADA, Period::default()),
+        "1,transfer_in,100,0,100,0 5,not_recorded,,,, 6,transfer_in,1,0,, 6,closing_unknown,,,,"
+    );
+    assert_eq!(stated(BOB, seconds(6, 9)), "0,opening_unknown,,,, 6,closing_unknown,,,,");
+    assert_eq!(stated(ADA, seconds(7, 9)), "");
 }
 
 #[test]

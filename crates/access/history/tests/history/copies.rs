@@ -326,3 +326,103 @@ fn a_segment_that_failed_to_take_its_name_takes_it_at_the_next_step() {
     writer.history().rescan().unwrap();
     assert_same(&traffic.answers(&writer.history()), &right);
 }
+
+#[test]
+fn a_backup_owes_a_segment_that_it_had_though_it_lost_that_before_it_heard_of_the_drop() {
+    let ((data, _writer, _), backup) = (sealed(), tempdir().unwrap());
+    flip_a_bit(&files(&data)[0]);
+    assert_eq!(counts(folder(&data).back_up(backup.path())), [3, 1]);
+    drop_all(&data, None).unwrap();
+    fs::remove_file(&files(&backup)[1]).unwrap();
+    for _ in 0..2 {
+        assert_eq!(counts(folder(&data).back_up(backup.path())), [0, 1]);
+        assert_eq!(states(&backup), [Dropped, Missing, Present, Present]);
+    }
+}
+
+#[test]
+fn a_drop_with_no_backup_that_was_interrupted_still_gives_its_segment_up() {
+    let (data, _writer, _) = sealed();
+    let obstacle = data.path().join("segments/.tombstone");
+    fs::create_dir(&obstacle).unwrap();
+    drop_all(&data, None).unwrap_err();
+    fs::remove_dir(obstacle).unwrap();
+    drop_all(&data, None).unwrap();
+    assert_eq!(states(&backup_of(&data)), [Dropped; 4]);
+}
+
+#[test]
+fn a_backups_empty_live_file_is_damage_that_only_its_own_history_mends() {
+    let (data, _writer, _) = sealed();
+    let backup = backup_of(&data);
+    fs::write(backup.path().join("history.sqlite"), "").unwrap();
+    assert!(folder(&crate::open().0).back_up(backup.path()).unwrap_err().is_damage());
+    assert_eq!(counts(folder(&data).keep_backup(backup.path(), 1)), [0, 0]);
+    assert_eq!(states(&backup), [Present; 4]);
+}
+
+#[test]
+fn a_backup_whose_id_is_damaged_says_so_and_can_be_restored() {
+    let (data, _writer, _) = sealed();
+    let (backup, new) = (backup_of(&data), tempdir().unwrap());
+    fs::write(backup.path().join("backup.id"), "torn").unwrap();
+    assert_eq!(counts(folder(&backup).restore(new.path(), None)), [4, 0]);
+    let error = folder(&backup).verify(ALL).unwrap_err().to_string();
+    assert!(error.contains("backup.id is damaged"), "{error}");
+    folder(&new).back_up(backup.path()).unwrap();
+    folder(&new).accept_backup(backup.path()).unwrap();
+    assert_eq!(counts(drop_all(&new, Some(&backup))), [4, 0]);
+    assert_eq!(states(&backup), [Present; 4]);
+}
+
+#[test]
+fn nothing_is_dropped_while_the_disk_that_has_only_a_backups_segments_is_away() {
+    let (data, _writer, _) = sealed();
+    let [backup, mount_point, disk] = [(); 3].map(|()| tempdir().unwrap());
+    std::os::unix::fs::symlink(mount_point.path(), backup.path().join("segments")).unwrap();
+    let upkeep = || folder(&data).keep_backup(backup.path(), 1);
+    assert_eq!(counts(upkeep()), [4, 0]);
+    fs::rename(mount_point.path(), disk.path()).unwrap();
+    fs::create_dir(mount_point.path()).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    for refused in [upkeep(), drop_all(&data, Some(&backup))] {
+        assert!(matches!(refused, Err(Error::OtherBackup(_))), "{refused:?}");
+    }
+    folder(&data).accept_backup(backup.path()).unwrap();
+    assert_eq!([counts(upkeep()), counts(drop_all(&data, Some(&backup)))], [[0, 0], [4, 0]]);
+}
+
+#[test]
+fn of_two_histories_that_came_from_one_backup_only_one_goes_on_with_it() {
+    let (data, _writer, mut traffic) = sealed();
+    let (backup, twins) = (backup_of(&data), [(); 2].map(|()| tempdir().unwrap()));
+    let mut writers = [0, 1].map(|it| {
+        folder(&backup).restore(twins[it].path(), None).unwrap();
+        let mut writer = Writer::open(twins[it].path(), &deployment(1)).unwrap();
+        writer.number_from(Stamp(1_000_000 << it));
+        writer
+    });
+    traffic.run(10, &mut writers.each_mut());
+    writers.iter_mut().for_each(|it| it.seal(every(10)).unwrap());
+    assert_eq!(counts(folder(&twins[0]).keep_backup(backup.path(), 1)), [1, 0]);
+    assert!(matches!(folder(&twins[1]).keep_backup(backup.path(), 1), Err(Error::Refused(_))));
+    assert_eq!(counts(drop_all(&twins[1], Some(&backup))), [4, 1]);
+}
+
+/// It runs itself again in a process that can make no file longer, as on a full disk.
+#[test]
+fn a_stopped_history_on_a_full_disk_can_drop_segments() {
+    if let Some(data) = std::env::var_os("FULL_HISTORY") {
+        Folder::open(data.as_ref()).unwrap().drop_segments(ALL, None, |_| true).unwrap();
+        return;
+    }
+    let (data, writer, _) = sealed();
+    let stopped = copy_of(data.path());
+    drop(writer);
+    let child = std::process::Command::new("sh")
+        .args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" on_a_full_disk_can_drop"#])
+        .arg(std::env::current_exe().unwrap())
+        .env("FULL_HISTORY", stopped.path())
+        .output();
+    assert_eq!(states(&stopped), [Dropped; 4], "{child:?}");
+}

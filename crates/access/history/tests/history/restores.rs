@@ -224,3 +224,65 @@ fn records_that_start_just_after_an_old_restore_are_not_taken_to_start_at_its_sn
         assert_eq!(writer.history().coverage(LedgerId::VENUE).gaps, gaps);
     }
 }
+
+/// Stores `blocks`, follows a restore to block 3, and then one whose records start at block 8 of `term`.
+fn restored_twice(blocks: &[u64], term: u64) -> (tempfile::TempDir, Writer) {
+    let (folder, mut writer) = open();
+    let paid = |number: u64| filled(number, number, &format!("-{number}"));
+    writer.store(&Vec::from_iter(blocks.iter().copied().map(paid))).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(3, 50)], &[Outline::from(&paid(3).1)]).unwrap();
+    writer.store(&[filled(4, 50, "-4")]).unwrap();
+    writer.rewind(LedgerId::VENUE, &[restore(8, 90)], &[]).unwrap();
+    writer.store(&[(LedgerId::VENUE, Record { term, ..paid(8).1 })]).unwrap();
+    drop(writer);
+    let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
+    (folder, writer)
+}
+
+fn cash_before(writer: &Writer, account: Key, second: u64) -> Option<String> {
+    match text(writer.history().statement(account, seconds(0, second), None)) {
+        Err(Error::NotRecorded { .. }) => None,
+        lines => {
+            let lines = lines.unwrap();
+            let cash = lines.lines().find(|it| it.contains(",cash,")).unwrap();
+            cash.rsplit(',').next().map(str::to_owned)
+        }
+    }
+}
+
+#[test]
+fn a_range_may_end_in_or_before_blocks_that_came_back_whole() {
+    let (_folder, writer) = restored_twice(&[1, 2, 3, 4, 5, 6, 7, 8], 1);
+    for block in 1..8 {
+        assert_eq!(cash_before(&writer, ADA, block + 1), Some(format!("-{block}")));
+    }
+    assert_eq!(writer.history().coverage(LedgerId::VENUE).gaps, [Blocks { after: 3, through: 7 }]);
+    assert_eq!(cash_before(&writer, Key::FUND, 6), None, "its fees there are gone");
+}
+
+#[test]
+fn no_range_ends_in_blocks_that_came_back_in_part_or_may_differ() {
+    let all = [1, 2, 3, 4, 5, 6, 7, 8];
+    for (blocks, term) in [(&all[..], 2), (&all[..7], 1), (&[1, 2, 3, 4, 7, 8], 1)] {
+        let (_folder, writer) = restored_twice(blocks, term);
+        assert_eq!(cash_before(&writer, ADA, 6), None, "{blocks:?}");
+    }
+    let (_folder, mut writer) = restored_twice(&all, 1);
+    writer.rewind(LedgerId::VENUE, &[restore(8, 90), restore(3, 120)], &[]).unwrap();
+    writer.store(&[filled(8, 130, "-8")]).unwrap();
+    assert_eq!(cash_before(&writer, ADA, 125), None);
+}
+
+#[test]
+fn a_restored_ledgers_position_ends_with_its_height_as_release_0_3_0_expects() {
+    let (folder, _writer) = restored_twice(&[1, 2, 3, 4, 5, 6, 7, 8], 1);
+    let database = rusqlite::Connection::open(folder.path().join("history.sqlite")).unwrap();
+    let select = "SELECT sealed_progress FROM ledgers WHERE ledger = 0";
+    let sealed: Vec<u8> = database.query_row(select, [], |row| row.get(0)).unwrap();
+    let (position, _checksum) = sealed.split_last_chunk::<4>().unwrap();
+    assert!(position.ends_with(&encode(&Some(block(8, vec![]).1.block.height))));
+
+    database.execute("DELETE FROM branches WHERE ledger = x'0000'", []).unwrap();
+    let verified = Folder::open(folder.path()).unwrap().verify(Period::default());
+    assert!(verified.unwrap_err().is_damage());
+}

@@ -204,7 +204,7 @@ impl Traffic {
         let at = BlockInfo { number: self.home_block, stamp: self.now(), ..BlockInfo::default() };
         let balances = vec![Balance { asset: FERRO, free: Amount::whole(self.free) }];
         let holdings = Holdings { balances, ..Holdings::default() };
-        csv(history.collateral_statement(ADA, period, vec![Some((at, holdings))]))
+        csv(history.collateral_statement(ADA, period, vec![Some((at, holdings))], &[]))
     }
 
     /// Every kind of answer, each on a line of its own.

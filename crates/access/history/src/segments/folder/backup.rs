@@ -7,6 +7,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use super::{Folder, Outcome, SegmentState, clear_excuses, create_if_missing, report};
+use crate::daily::Existing;
 use crate::segments::{FOLDER, Segment, unlisted};
 use crate::writer::{LIVE_FILE, Lock};
 use crate::{Error, daily, durable};
@@ -97,7 +98,8 @@ impl Folder {
         if outcome.failed.is_empty() && outcome.elsewhere.is_empty() {
             self.accept_first_backup(target)?;
         }
-        daily::copy(&self.path, target, scrub_bytes.is_none(), &mut outcome.statements)
+        let existing = if scrub_bytes.is_some() { Existing::Trust } else { Existing::Mend };
+        daily::copy(&self.path, target, existing, &mut outcome.statements)
     }
 
     /// Mends a segment's copy, whose state is `copy`, and notes beside it whether the original has
@@ -113,7 +115,8 @@ impl Folder {
         use SegmentState::*;
         let own = self.path.join(FOLDER);
         // A backup that has had the only copy still owes it, however the original was dropped.
-        let is_excused = || segment.discarded(&own).exists() && !segment.tombstone(copies).exists();
+        let is_excused =
+            || segment.discarded(&own).exists() && (is_new || segment.uncopied(copies).exists());
         match (copy, self.state(segment)) {
             (Present | Restored, _) => clear_excuses(segment, copies)?,
             (Dropped, Dropped) => {}
@@ -133,6 +136,9 @@ impl Folder {
                 let original = self.copy(segment, copies)?;
                 outcome.add(segment, original);
                 copy = if original == Present { Present } else { copy };
+                if is_new && copy == Missing {
+                    create_if_missing(&segment.uncopied(copies))?;
+                }
             }
         }
         if segment.tombstone(&own).exists() {

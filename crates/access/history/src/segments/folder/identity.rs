@@ -19,6 +19,8 @@ use crate::{Error, durable};
 
 /// The file that makes a folder a backup.
 pub(crate) const BACKUP_ID: &str = "backup.id";
+/// Repeats the id among a backup's segments, which may be on a disk of their own.
+const SEGMENTS_ID: &str = ".backup.id";
 /// Says that a history has had no backup but those that it has notes of. Only its creation shows that.
 const BACKUPS_NOTED: &str = "backups.noted";
 /// In a backup, says that it may only stand in for one whose disk was away.
@@ -74,13 +76,15 @@ impl Folder {
         Ok(noted.is_some() && noted == read_id(&path.join(BACKUP_ID))?)
     }
 
-    /// Fails if this history has been backed up at `path`, and that backup is not there now.
+    /// Fails if this history has been backed up at `path`, and that backup is not there now, or if the
+    /// one that is there lacks its own folder of segments.
     pub(super) fn require_no_other_backup(&self, path: &Path) -> Result<(), Error> {
-        match read_id(&self.path.join(note_of(path)?))? {
-            noted @ Some(_) if noted != read_id(&path.join(BACKUP_ID))? => {
-                Err(Error::OtherBackup(path.to_owned()))
-            }
-            _ => Ok(()),
+        let noted = read_id(&self.path.join(note_of(path)?))?;
+        let found = read_id(&path.join(BACKUP_ID))?;
+        let is_whole = found.is_none() || found == read_id(&path.join(FOLDER).join(SEGMENTS_ID))?;
+        match is_whole && (noted.is_none() || noted == found) {
+            true => Ok(()),
+            false => Err(Error::OtherBackup(path.to_owned())),
         }
     }
 
@@ -88,6 +92,7 @@ impl Folder {
     pub fn accept_backup(&self, path: &Path) -> Result<(), Error> {
         let Some(id) = read_id(&path.join(BACKUP_ID))? else { return Ok(()) };
         durable::replace(&self.path, &note_of(path)?, &id)?;
+        copy_id(&path.join(BACKUP_ID), &path.join(FOLDER), SEGMENTS_ID)?;
         copy_id(&path.join(BACKUP_ID), path, &note_of(path)?)?;
         durable::remove_if_there(&path.join(UNCONFIRMED))?;
         Ok(durable::sync(path)?)
@@ -96,7 +101,7 @@ impl Folder {
     /// The same, unless it expects one already. A history on a disk that is full or read-only needs
     /// its backup all the more, so there this waits for the next one.
     pub(super) fn accept_first_backup(&self, path: &Path) -> Result<(), Error> {
-        if !self.path.join(note_of(path)?).try_exists()? && !path.join(UNCONFIRMED).try_exists()? {
+        if !self.path.join(note_of(path)?).try_exists()? && self.require_same_backup(path).is_ok() {
             _ = self.accept_backup(path);
         }
         Ok(())
@@ -114,7 +119,21 @@ impl Folder {
             return Ok(());
         }
         let id = format!("{}-{:016x}\n", hex::encode(&self.deployment), rand::random::<u64>());
+        durable::replace(&target.join(FOLDER), SEGMENTS_ID, &id)?;
         durable::replace(target, BACKUP_ID, &id)
+    }
+
+    /// Where the live file and the backup's id disagree, the notes show which of them is sound.
+    pub(super) fn fits_a_note(&self) -> io::Result<bool> {
+        let notes = names_with(NOTE_OF_PATH, &self.path)?.map(|it| read_id(&self.path.join(it)));
+        Ok(notes.collect::<io::Result<Vec<_>>>()?.iter().flatten().any(|id| self.fits(id)))
+    }
+
+    pub(super) fn require_sound_id(&self) -> Result<(), Error> {
+        match self.backup_id.as_ref().is_none_or(|id| self.fits(id)) {
+            true => Ok(()),
+            false => Err(Error::BackupIdDamaged(self.path.join(BACKUP_ID))),
+        }
     }
 
     /// A backup's id repeats the deployment's, which alone has no checksum in the live file.

@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 use serde::Serialize;
 use sha2::Digest;
 use wire::Stamp;
@@ -88,7 +88,7 @@ impl Folder {
     /// The same once every row of `live_file` has been read and found sound.
     fn read_whole(path: &Path, live_file: &Path) -> Result<Self, Error> {
         let folder = Self::read(path, live_file, integrity::check)?;
-        match folder.backup_id.as_ref().is_none_or(|id| folder.fits(id)) {
+        match folder.require_sound_id().is_ok() || folder.fits_a_note()? {
             true => Ok(folder),
             false => Err(Error::Damaged(format!("its deployment is not the one in {BACKUP_ID}"))),
         }
@@ -102,11 +102,12 @@ impl Folder {
         if !live_file.exists() {
             return Err(Error::Refused(format!("{} has no {LIVE_FILE}", path.display())));
         }
-        let database = Connection::open_with_flags(live_file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let database = open_to_read(live_file)?;
         let snapshot = database.unchecked_transaction()?;
         match snapshot.pragma_query_value(None, "user_version", |row| row.get(0))? {
             FORMAT => {}
-            ..FORMAT => {
+            0 => return Err(Error::Damaged("it is empty".into())),
+            1..FORMAT => {
                 let advice = "is of an earlier release; start this release's gateway on it first";
                 return Err(Error::Refused(format!("{} {advice}", path.display())));
             }
@@ -130,9 +131,9 @@ impl Folder {
     }
 
     /// The same, once each file that is there has been read and compared with its checksum. It fails
-    /// if any row of the live file is damaged or missing, or a daily statement is damaged.
+    /// if any row of the live file is damaged or missing, or a daily statement is.
     pub fn verify(&self, period: Period) -> Result<Vec<SegmentReport>, Error> {
-        self.verify_live_file()?;
+        self.verify_live_file()?.require_sound_id()?;
         daily::verify(&self.path)?;
         self.overlapping(period).map(|it| Ok(report(it, self.verified_state(it)?))).collect()
     }
@@ -188,6 +189,11 @@ impl Folder {
                 if let Some(note) = backup.as_ref().and_then(|it| self.note_of_drop(segment, it)) {
                     create_if_missing(&note)?;
                 }
+                match backup.is_none() || self.is_backup {
+                    true => create_if_missing(&discarded)?,
+                    false => durable::remove_if_there(&discarded)?,
+                }
+                durable::sync(&folder)?;
                 // The file becomes its tombstone in one step, so it is never missing or restored.
                 match state {
                     SegmentState::Elsewhere | SegmentState::Missing => {
@@ -203,10 +209,6 @@ impl Folder {
                 let empty = folder.join(".tombstone");
                 File::create(&empty)?;
                 fs::rename(empty, tombstone)?;
-            }
-            if is_due(state) && (backup.is_none() || self.is_backup) {
-                create_if_missing(&discarded)?;
-                durable::sync(&folder)?;
             }
         }
         Ok(())
@@ -281,7 +283,7 @@ impl Folder {
 
     /// The same once its bytes are on the disk, where another tool that copied it may not have put them.
     fn synced_state(&self, segment: &Segment) -> io::Result<SegmentState> {
-        self.open_file(segment)?.map_or(Ok(()), |file| file.sync_all())?;
+        self.open_file(segment)?.map_or(Ok(()), |file| durable::sync_file(&file))?;
         self.verified_state(segment)
     }
 
@@ -292,7 +294,7 @@ impl Folder {
             (folder.join(format!(".{}.copying", segment.name())), segment.path(folder));
         let file = File::create(&draft)?;
         let is_copied = pour(&original, &file, segment).and_then(|is_original_sound| {
-            file.sync_all()?;
+            durable::sync_file(&file)?;
             match is_original_sound && !is_sound(&File::open(&draft)?, segment) {
                 true => Err(durable::misread(&to)),
                 false => Ok(is_original_sound),
@@ -312,11 +314,11 @@ impl Folder {
         // SQLite would play back the journal of a copy that was interrupted.
         _ = fs::remove_file(target.join(".history.copying-journal"));
         let file = File::create(&draft)?;
-        let (live_file, flags) = (self.path.join(LIVE_FILE), OpenFlags::SQLITE_OPEN_READ_ONLY);
+        let live_file = self.path.join(LIVE_FILE);
         let name =
             draft.to_str().ok_or_else(|| io::Error::other("the folder's name is not UTF-8"))?;
         let copy = || {
-            Connection::open_with_flags(&live_file, flags)?.execute("VACUUM INTO ?", [name])?;
+            open_to_read(&live_file)?.execute("VACUUM INTO ?", [name])?;
             sync_and_evict(&file)?;
             Self::read_whole(&self.path, &draft)
         };
@@ -360,6 +362,22 @@ fn report(segment: &Segment, state: SegmentState) -> SegmentReport {
     SegmentReport { name, state, start, end, entries, bytes, sha256 }
 }
 
+/// A reader needs a `-shm` file, for which a full disk has no room. No gateway is running if there is
+/// none, so the reader then locks the live file and does without it.
+fn open_to_read(live_file: &Path) -> rusqlite::Result<Connection> {
+    let shared = Connection::open_with_flags(live_file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    match shared.pragma_query(None, "user_version", |_| Ok(())) {
+        Err(rusqlite::Error::SqliteFailure(it, _))
+            if it.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE =>
+        {
+            drop(shared);
+            let sole = Connection::open_with_flags(live_file, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+            sole.pragma_update(None, "locking_mode", "EXCLUSIVE").map(|()| sole)
+        }
+        read => read.map(|()| shared),
+    }
+}
+
 /// Names the live file in an error that shows it to be damaged.
 fn blame(live_file: &Path, error: Error) -> Error {
     let why = match error {
@@ -386,7 +404,7 @@ fn pour(from: &File, to: impl io::Write, segment: &Segment) -> io::Result<bool> 
 
 /// Removes the marks that say why `folder` lacks a segment, once it has it.
 fn clear_excuses(segment: &Segment, folder: &Path) -> io::Result<()> {
-    let marks = [Segment::elsewhere, Segment::discarded, Segment::unexplained];
+    let marks = [Segment::elsewhere, Segment::discarded, Segment::unexplained, Segment::uncopied];
     marks.into_iter().try_for_each(|mark| durable::remove_if_there(&mark(segment, folder)))
 }
 

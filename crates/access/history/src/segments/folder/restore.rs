@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use super::{Folder, Outcome, SegmentState, create_if_missing};
+use crate::daily::Existing;
 use crate::segments::{FOLDER, Segment, unlisted};
 use crate::writer::{LIVE_FILE, Lock, has_live_file};
 use crate::{Error, Period, daily, durable};
@@ -39,7 +40,8 @@ impl Folder {
                 }
             }
             own.require_room_for(self, period)?;
-            daily::copy(&self.path, target, true, &mut outcome.statements)
+            let existing = if own.is_backup { Existing::Mend } else { Existing::Replace };
+            daily::copy(&self.path, target, existing, &mut outcome.statements)
         })
     }
 

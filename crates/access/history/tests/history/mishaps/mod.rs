@@ -1,11 +1,15 @@
 //! Seals, backs up, drops, damages, restores and crashes a history in any order, beside one that
 //! keeps everything. No mishap takes a segment's last sound copy, so all must be there in the end.
 //!
-//! A crash falls between two steps of an operation, and leaves torn drafts. `traced` checks the syncs.
+//! A crash falls between two steps of an operation, and leaves torn drafts. A power cut also discards
+//! what was not synced.
 
 mod comparing;
+mod disk;
+mod power_cuts;
 
 use std::fs;
+use std::ops::Range;
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -140,6 +144,11 @@ impl Trial {
             false => fs::write(self.data.path().join("history.sqlite"), "").unwrap(),
         }
         assert_eq!(counts(folder(&self.backup).restore(self.data.path(), None))[1], 0);
+        self.catch_up();
+    }
+
+    /// Starts the history that has just been restored, and gives it what its backup lacked.
+    fn catch_up(&mut self) {
         let writer = self.writer.insert(Writer::open(self.data.path(), &deployment(1)).unwrap());
         for (number, input) in self.traffic.inputs.iter().enumerate().skip(self.backed_up) {
             writer.number_from(first_id(number));
@@ -201,16 +210,20 @@ fn first_id(batch: usize) -> Stamp {
 }
 
 /// `SEED` runs one seed in place of the usual ones.
-#[test]
-fn after_any_mishaps_each_answer_is_right_or_says_what_it_lacks_and_nothing_is_lost() {
+fn try_seeds(seeds: Range<u64>, steps: u32, take_step: fn(&mut Trial)) {
     let only = std::env::var("SEED").map(|it| it.parse().unwrap());
-    for seed in only.map_or(0..6, |it| it..it + 1) {
+    for seed in only.map_or(seeds, |it| it..it + 1) {
         let mut trial = Trial::new(seed);
-        for step in 0..40 {
+        for step in 0..steps {
             println!("seed {seed}, step {step}");
-            trial.step();
+            take_step(&mut trial);
             trial.compare();
         }
         trial.finish();
     }
+}
+
+#[test]
+fn after_any_mishaps_each_answer_is_right_or_says_what_it_lacks_and_nothing_is_lost() {
+    try_seeds(0..6, 40, Trial::step);
 }
