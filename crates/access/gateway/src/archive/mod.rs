@@ -54,7 +54,10 @@ pub async fn keep(
     upkeep: Upkeep,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), history::Error> {
-    writer.number_from(Stamp(gateway.0.host.clock.wall_micros()));
+    // Either clock may be behind, so it waits a moment to hear the venue's.
+    _ = gateway.venue().now().await;
+    let now = Stamp(gateway.0.host.clock.wall_micros());
+    writer.number_from(now.max(venue_time(&gateway, &writer.history())));
     let (queue, mut queued) = mpsc::unbounded_channel();
     let keeper = Keeper {
         history: writer.history(),
@@ -90,6 +93,12 @@ pub async fn keep(
             tracing::error!(%error, "the history is falling behind");
         }
     }
+}
+
+/// The venue's newest stamp. The last one stored stands still while the disk is full.
+fn venue_time(gateway: &Gateway, history: &History) -> Stamp {
+    let heard = gateway.venue().newest().unwrap_or_default();
+    heard.stamp.max(history.coverage(LedgerId::VENUE).stamp)
 }
 
 impl Keeper {

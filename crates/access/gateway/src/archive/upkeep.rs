@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use history::{Folder, History, Outcome, Period, Sealing, SegmentState};
 use tokio::time::{Instant, sleep};
-use wire::{LedgerId, Span, Stamp};
+use wire::{Span, Stamp};
 
-use super::{GATHER, Keeper};
+use super::{GATHER, Keeper, venue_time};
 
 /// A sealing that failed has often read millions of rows, so it is not tried again at once.
 const SEALING_RETRY_PAUSE: Duration = Duration::from_secs(30);
@@ -92,7 +92,7 @@ impl Keeper {
         metrics.history_upkeep_due.set(seconds());
         loop {
             let (began, time) = (Instant::now(), now());
-            let venue_time = self.history.coverage(LedgerId::VENUE).stamp;
+            let venue_time = venue_time(&self.gateway, &self.history);
             let mut is_sound = true;
             for (task, outcome) in worker.run(move |it| it.round(time, venue_time)).await {
                 is_sound &= self.note(task, outcome);
@@ -164,7 +164,7 @@ impl Upkeep {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Block, CashReason, Effects, Event, Key, Record, Usd};
+    use wire::{Block, CashReason, Effects, Event, Key, LedgerId, Record, Usd};
 
     use super::*;
 

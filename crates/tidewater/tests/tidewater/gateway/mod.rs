@@ -1,5 +1,6 @@
 //! A gateway in front of a real cluster.
 
+mod clocks;
 mod command_line;
 mod depth;
 mod feeds;
