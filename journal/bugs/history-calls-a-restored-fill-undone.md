@@ -8,6 +8,6 @@
 
 **Fix.** The history notes the ledger's list of restores for each run that it undoes. If the ledger returns to that branch and cannot send its blocks, their entries stand again, within the gap. Closing the gap too would need the orders, candles, fees and marks that the first restore removed, and marks are kept nowhere else.
 
-**Cost.** Those blocks stay a gap, with no candles or reports of orders. A ledger's stored position grows with each restore, and 0.3.0 cannot open a history that has followed one since the upgrade. Entries that 0.3.0 undid stay undone.
+**Cost.** Those blocks stay a gap, with no candles or reports of orders. What is stored of a ledger's branches grows with each restore. Entries that 0.3.0 undid stay undone.
 
 **Test.** `an_entry_stands_again_once_a_later_backup_has_brought_its_block_back` and the test after it, in `crates/access/history/tests/history/restores.rs`.

@@ -53,7 +53,7 @@ async fn old_segments_are_dropped_while_nothing_can_be_stored() {
     let (alice, _) = lose(&rig).await;
     rig.shell.text(&format!("statement {}", alice.key())).await;
     rig.cluster.stop([GATEWAY]).await;
-    let (data, deployment) = (rig.site().data(GATEWAY), &rig.site().deployment);
+    let (data, deployment) = (rig.site().data(GATEWAY), rig.site().deployment());
     let mut writer = Writer::open(&data, deployment).unwrap();
     let entries = writer.history().usage().unsealed_entries;
     writer.seal(Sealing { entries, ..Sealing::default() }).unwrap();
@@ -81,7 +81,7 @@ async fn a_history_that_begins_again_with_a_slow_clock_gives_out_only_later_ids(
     let mut served = vec![];
     for host in [Host::real(), slow] {
         let (folder, has_any) = (tempfile::tempdir().unwrap(), |it: &History| !ids(it).is_empty());
-        let history = keep_until(host, &rig.site().deployment, folder.path(), None, has_any).await;
+        let history = keep_until(host, rig.site().deployment(), folder.path(), None, has_any).await;
         served.push(ids(&history));
     }
     assert!(served[0].iter().max() < served[1].iter().min(), "{served:?}");
