@@ -11,9 +11,7 @@ Money:
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
 - A lapse may free a sound lien on the strength of a claim on a dark link.
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
-- A repair buys held units if the venue forgot their whole seizure, and may charge a conversion fee twice if the collateral ledger forgot it.
 - A provisional seizure's correction may land late with under a window of lag.
-- A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
@@ -21,7 +19,6 @@ Money:
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
 - A bid that is cancelled in each block's first round and placed again in its last may be in every funding sample. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
-- A leader whose identity has left the list of replicas bars no overtaken order. Fired groups may displace a live group's switch.
 
 Replicas:
 
@@ -43,11 +40,10 @@ Replicas:
 
 Clients and tools:
 
-- `history verify` probably passes a backup that has lost a daily statement. Two gateways that are restored from one backup share its notes of paths.
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
 - A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
-- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
-- Sealing a converted history once ran out of the documented fifth of spare disk.
+- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
+- Sealing a converted history once ran out of the documented fifth of spare disk. That figure left out the scratch file that sorts a segment, whose size has not been measured.
 
 ## Checks that are looser than the rule
 

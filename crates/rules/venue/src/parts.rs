@@ -10,7 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{AssetId, Change, Deployment, MarketId, Pause, Stamp, VenueTerms, Version};
+use wire::{AssetId, Change, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms, Version};
 
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
@@ -57,6 +57,10 @@ pub(crate) struct Shared {
     /// The assets whose prices are still a backup's. [`stored`](crate::stored) saves them.
     #[borsh(skip)]
     pub unreported_since_restore: Vec<AssetId>,
+    /// The ledgers whose lapsed claims stay, since the operators may yet charge their owners for a
+    /// shortfall. [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub keeps_lapsed_on: Vec<LedgerId>,
     pub pause: Option<Pause>,
     pub current_move: Move,
     /// Liquidations charge no fee before this.
@@ -85,7 +89,13 @@ pub(crate) struct Queues {
     #[borsh(skip)]
     pub switches_in_outage: Option<SwitchesInOutage>,
     pub trails: Trails,
-    /// Those that may have void orders, or those of a cancelled group, to remove.
+    /// The legs that all open entries could yet open.
+    #[borsh(skip)]
+    pub reserved_legs: u32,
+    /// Whether stops that a disputed outage held up may still be waiting. [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub has_late_stops: bool,
+    /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.
     pub voiding: Queue,
     /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.
     #[borsh(skip)]
@@ -153,6 +163,7 @@ impl Shared {
             awaited_prices: AwaitedPrices::default(),
             old_prices: OldPrices::default(),
             unreported_since_restore: vec![],
+            keeps_lapsed_on: vec![],
             pause: None,
             current_move: Move::default(),
             free_until: Stamp(0),

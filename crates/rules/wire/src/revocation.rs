@@ -44,24 +44,72 @@ pub struct Revocation {
 }
 
 /// An order that was shed, as its signer's later cancel names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShedOrder {
     pub request: RequestId,
     pub deadline: Stamp,
+    /// What a cancel may call it, in order. One that opens risk has none, since any cancel stops it.
+    pub names: Vec<OrderName>,
+}
+
+/// A short hash of an account, or of one of its markets, groups or client ids. A change here changes the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OrderName([u8; 4]);
+
+/// Some of an account's orders.
+#[derive(BorshSerialize)]
+pub enum OrderScope {
+    All,
+    Market(MarketId),
+    Group(GroupId),
+    ClientId(ClientOrderId),
+}
+
+impl OrderScope {
+    /// Its name in the account that `command` is for.
+    pub fn name_in(self, command: &Command) -> OrderName {
+        let hash = Hash::of(&[&command.action.account(&command.signer).0, &encode(&self)]);
+        OrderName(*hash.0.first_chunk().expect("a hash is longer"))
+    }
+
+    fn of(instruction: &Instruction) -> [Option<Self>; 3] {
+        let (order, group) = match instruction {
+            Instruction::Place { order } => (order, None),
+            Instruction::PlaceWith { order, options } => (order, options.group),
+            _ => return Default::default(),
+        };
+        [
+            Some(Self::Market(order.market)),
+            order.client_id.map(Self::ClientId),
+            group.map(Self::Group),
+        ]
+    }
 }
 
 impl ShedOrder {
     /// `None` unless a cancel must stop such a command.
     pub fn of(command: &Command) -> Option<Self> {
-        let Command { request, deadline, .. } = *command;
-        command.action.has_orders().then_some(Self { request, deadline })
+        let Command { request, deadline, ref action, .. } = *command;
+        let mut names = action.has_orders().then(Vec::new)?;
+        if !action.opens_risk() {
+            let scopes = action.instructions().iter().flat_map(OrderScope::of).flatten();
+            names.extend(scopes.chain([OrderScope::All]).map(|it| it.name_in(command)));
+            names.sort_unstable();
+            names.dedup();
+            names.shrink_to_fit();
+        }
+        Some(Self { request, deadline, names })
+    }
+
+    /// How many orders it counts as toward a limit. Eight names take about as many bytes as the rest.
+    pub fn weight(&self) -> usize {
+        1 + self.names.len() / 8
     }
 
     /// How a leader names it. This needs no hash of the whole order, and fits no other signer's.
-    pub fn revocation(self, signer: Key) -> Revocation {
-        let Self { request, deadline } = self;
-        let id = CommandId { signer, request, deadline, digest: Hash([0; 32]) };
-        Revocation::of(deadline, id.request_hash())
+    /// A leader cannot check what a gateway says of an order, but with false `names` this fits none.
+    pub fn revocation(&self, signer: Key) -> Revocation {
+        Revocation::of(self.deadline, Hash::of(&[&signer.0, &encode(self)]))
     }
 }
 

@@ -42,7 +42,7 @@ impl Venue {
         } else {
             let owed = self.seizable_debt(account, &claim, &seizure);
             self.check_amount_seized(account, owed, &seizure, out);
-            self.check_seizure_in_fall(account, (&claim, &seizure), owed, later, out);
+            self.check_seizure_in_fall(account, (&claim, &seizure), later, out);
             self.check_added_seized(account, &seizure, out);
             self.check_unreported_seized(account, &seizure, out);
             self.check_lien_seized(account, &claim, seizure.reason, out);
@@ -92,7 +92,7 @@ impl Venue {
     }
 
     /// The most that a seizure may raise.
-    fn seizable_debt(&self, account: Key, claim: &Held, seizure: &Seizure) -> Wide {
+    pub(super) fn seizable_debt(&self, account: Key, claim: &Held, seizure: &Seizure) -> Wide {
         let Seizure { reason, asset, amount, .. } = *seizure;
         let book = self.book(account);
         let owed = -self.world.now().standing(book).balance();
@@ -227,6 +227,7 @@ impl Venue {
 
     /// A seizure's lien has a new proven expiry.
     pub(super) fn move_seizures(&mut self, owner: Key, lien: LienId, expiry: Height) {
+        self.unseal_seizures(owner, lien, expiry);
         let seizures = self.accounts.get_mut(&owner).into_iter().flat_map(|it| &mut it.seizures);
         seizures.filter(|(it, _)| it.lien == lien).for_each(|(_, known)| *known = expiry);
     }
@@ -270,6 +271,10 @@ impl Venue {
             SeizedTooMuch,
             "a short pool took {lien}, which backs no new risk"
         );
+        let pays_first = |it: &Held| {
+            self.world.scene.bound(it.lien.ledger).is_retired()
+                && self.version.has(Change::RetiredUnitsPayFirst)
+        };
         // Version 2 leaves until last the prices in doubt and the liens that may be gone, and
         // version 3 the dark links as well. Version 5 does so with sealed claims, in an order of their own.
         let turn = |it: &Held, lean| {
@@ -279,7 +284,7 @@ impl Venue {
                 in_doubt,
                 self.is_sealed(it, Lean::Surely),
                 self.is_v3() && self.is_dark(it.lien.ledger, lean),
-                left == 0 && !self.is_v1(),
+                left == 0 && !self.is_v1() && !pays_first(it),
                 self.waits_for_preferred(account, it),
                 left,
             )

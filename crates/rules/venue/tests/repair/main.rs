@@ -1,10 +1,12 @@
 //! A real venue and a real collateral ledger, through freezes, restores and repairs.
 
+mod extremes;
 mod freezes;
 mod held;
 mod histories;
 mod moves;
 mod power_cuts;
+mod refusals;
 mod reporters_clocks;
 mod restores;
 mod results;

@@ -1,8 +1,11 @@
 //! A gateway in front of a real cluster.
 
+mod balancer;
 mod clocks;
 mod command_line;
 mod depth;
+mod failover_cases;
+mod false_success;
 mod feeds;
 mod guards;
 pub mod history;
