@@ -80,7 +80,7 @@ That fits the known issue of a leader that gets no processor. The slow run came 
 
 | Seen | Status |
 | --- | --- |
-| A restarted gateway's history stood still on one ledger for 38 s, while that ledger kept electing. Its `coverage` said so, and it caught up with no gap | Not explained further |
+| A restarted gateway's history stood still on one ledger for 38 s, while that ledger kept electing. Its `coverage` said so, and it caught up with no gap | Not reproduced. On a busy machine, a gateway was restarted 12 times just after that ledger's leader was paused, and was current within 2.3 s each time. A ledger with no leader commits nothing to store |
 | In a rehearsal, 24 proofs were late while a leader lost its packets of over 700 bytes. That leader ran 0.2.0 | Four such faults on version 4, two of them for 7 s, delayed none |
 | In a rehearsal, 14 proofs were late around a reboot of all five replicas | The wider judge counts from their start, and the promise from their first commit |
 | In a rehearsal at a load average of 640, 37 of 2,100 proofs were late while leaders were paused in turn | Not repeated on a quiet machine |

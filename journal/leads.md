@@ -63,4 +63,3 @@ These come from reading, and none has a test.
 
 ## From the check of every promise
 
-- On starved processors, a restarted gateway's history stood still on one ledger for 38 s, while that ledger kept electing. It caught up with no gap.
