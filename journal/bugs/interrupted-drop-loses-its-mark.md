@@ -6,8 +6,8 @@
 
 **Cause.** `.discarded` was written after the drop, and a repeat passed over the segment.
 
-**Fix.** Every mark is written and synced before the drop.
+**Fix.** The mark is written and synced before the drop.
 
-**Cost.** One more sync for each dropped segment.
+**Cost.** One more sync for each segment that is dropped with no backup.
 
 **Test.** `a_drop_with_no_backup_that_was_interrupted_still_gives_its_segment_up` in `crates/access/history/tests/history`.

@@ -37,7 +37,7 @@ async fn keep_until(
     keep: Option<Span>,
     is_done: impl Fn(&History) -> bool,
 ) -> History {
-    let gateway = Gateway::new(host, deployment.clone().into(), 1_024);
+    let gateway = Gateway::new(host, deployment.clone(), 1_024);
     becomes(true, async || gateway.venue().now().await.is_ok()).await;
     let writer = Writer::open(folder, deployment).unwrap();
     let (history, sealing, pause) = (writer.history(), Sealing::default(), Span::seconds(1));

@@ -189,11 +189,12 @@ impl Folder {
                 if let Some(note) = backup.as_ref().and_then(|it| self.note_of_drop(segment, it)) {
                     create_if_missing(&note)?;
                 }
-                match backup.is_none() || self.is_backup {
-                    true => create_if_missing(&discarded)?,
-                    false => durable::remove_if_there(&discarded)?,
+                // A repeat passes over a dropped segment, so this mark must be right by then.
+                if backup.is_none() || self.is_backup {
+                    create_if_missing(&discarded).and_then(|()| durable::sync(&folder))?;
+                } else if discarded.try_exists()? {
+                    fs::remove_file(&discarded).and_then(|()| durable::sync(&folder))?;
                 }
-                durable::sync(&folder)?;
                 // The file becomes its tombstone in one step, so it is never missing or restored.
                 match state {
                     SegmentState::Elsewhere | SegmentState::Missing => {
