@@ -35,3 +35,15 @@ those, and the statement is then written one run at a time, as its reader takes 
 waited, and with them the sixteen places that slow readers could hold. In `cargo bench --profile dev -p tidewater-history --bench history -- 8`, at a load
 average of 48, the same statement began after 83 ms and took 10.4 s. The eighth million of fills went in at 187,000 a second,
 and the file was 6% larger than format 1's.
+
+## Power cuts in the test of mishaps
+
+The simulated disk cannot serve a history, since SQLite opens its own files, and `strace` is not on every machine. So every other sync goes through one function, which a test can observe.
+At each sync it works out what a cut would leave, checks all those images, and goes on from one. It takes SQLite's live file and log as they are, so `traced` still checks their syncs.
+
+Nine syncs were removed, one at a time, and it failed for seven. Two runs were stopped after 50 s with no failure: the sync of a backup's `segments`, which the next step repeats, and that after a restored segment.
+
+## Two histories from one backup
+
+They share its notes of paths, and that did no harm in a test. Once one has backed up there, the other is refused, and drops only segments that the backup has.
+`of_two_histories_that_came_from_one_backup_only_one_goes_on_with_it` shows it.

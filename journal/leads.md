@@ -40,11 +40,10 @@ Replicas:
 
 Clients and tools:
 
-- `history verify` probably passes a backup that has lost a daily statement. Two gateways that are restored from one backup share its notes of paths.
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
 - A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
-- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
-- Sealing a converted history once ran out of the documented fifth of spare disk.
+- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
+- Sealing a converted history once ran out of the documented fifth of spare disk. That figure left out the scratch file that sorts a segment, whose size has not been measured.
 
 ## Checks that are looser than the rule
 
@@ -64,4 +63,3 @@ These come from reading, and none has a test.
 
 ## From the check of every promise
 
-- On starved processors, a restarted gateway's history stood still on one ledger for 38 s, while that ledger kept electing. It caught up with no gap.
