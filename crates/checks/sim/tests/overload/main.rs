@@ -5,6 +5,7 @@
 //! of the thread, for messages, background work, cancels and orders, and are a tenth under the weights.
 
 mod followers;
+mod locks;
 mod proofs;
 mod rig;
 mod shedding;

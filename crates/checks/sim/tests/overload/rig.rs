@@ -18,7 +18,7 @@ use wire::stream::Request;
 use wire::*;
 
 pub const VENUE: LedgerId = LedgerId::VENUE;
-const HOME: LedgerId = LedgerId(1);
+pub const HOME: LedgerId = LedgerId(1);
 pub const MARKET: MarketId = MarketId(0);
 pub const ASSET: AssetId = AssetId(0);
 pub const DAY: Span = Span::hours(24);
@@ -37,6 +37,7 @@ pub struct Rig {
     host: Host,
     /// The venue's, by seat.
     machines: Vec<Machine>,
+    pub home_machines: Vec<Machine>,
     leader: usize,
     relay: (Machine, Option<JoinHandle<()>>),
 }
@@ -71,7 +72,7 @@ impl Rig {
         let deployment = Arc::new(deployment);
         world.set_delay(Duration::ZERO..Duration::from_micros(200));
         let machines = start_ledger::<Versioned>(&world, &deployment, VENUE).await;
-        start_ledger::<Collateral>(&world, &deployment, HOME).await;
+        let home_machines = start_ledger::<Collateral>(&world, &deployment, HOME).await;
         let host = world.machine("clients").start();
         let client = Client::new(host.clone(), deployment.clone());
         let [venue, home] = [VENUE, HOME].map(|id| client.ledger(id).unwrap().clone());
@@ -81,9 +82,8 @@ impl Rig {
         while venue.listings().await.unwrap().value.assets[0].price.is_none() {
             sleep(millis(100)).await;
         }
-        let mut statuses = venue.statuses(millis(1_000)).await.into_iter();
-        let leader = statuses.position(|it| it.unwrap().role == Role::Leader).unwrap();
-        let mut rig = Self { deployment, venue, home, mark, host, machines, leader, relay };
+        let leader = leader_of(&venue).await;
+        let mut rig = Self { deployment, venue, home, mark, host, machines, home_machines, leader, relay };
         rig.start_relay();
         rig
     }
@@ -142,8 +142,12 @@ impl Rig {
 
     /// A new connection to the venue's leader.
     pub async fn connect(&self) -> Connection {
-        let leader = &self.deployment.ledgers[0].replicas[self.leader];
-        Connection::open(&self.host, &leader.into(), self.deployment.id, VENUE).await.unwrap()
+        self.connect_to(VENUE, self.leader).await
+    }
+
+    pub async fn connect_to(&self, ledger: LedgerId, seat: usize) -> Connection {
+        let replica = &self.deployment.ledgers[ledger.index()].replicas[seat];
+        Connection::open(&self.host, &replica.into(), self.deployment.id, ledger).await.unwrap()
     }
 
     pub async fn sign<'a>(
@@ -158,6 +162,11 @@ impl Rig {
     pub async fn flood<'a>(&self, commands: impl IntoIterator<Item = (&'a SecretKey, Action)>) {
         send(self.connect().await, self.sign(commands).await, Duration::ZERO);
     }
+}
+
+pub async fn leader_of(ledger: &client::Ledger) -> usize {
+    let mut statuses = ledger.statuses(millis(1_000)).await.into_iter();
+    statuses.position(|it| it.unwrap().role == Role::Leader).unwrap()
 }
 
 /// `count` commands, which `signers` take turns to sign.

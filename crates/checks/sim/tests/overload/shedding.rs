@@ -332,6 +332,18 @@ fn a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all() {
 
 #[test]
 fn cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders() {
+    requote_beside_a_flood(1);
+}
+
+/// An open bug: `journal/bugs/shed-quotes-make-a-makers-cancels-expire.md`.
+#[test]
+#[should_panic = "the cancel waited"]
+fn cancels_of_shed_quotes_keep_up_although_they_need_most_of_the_thread() {
+    requote_beside_a_flood(2);
+}
+
+/// The cancels need so many `thirds` of the thread.
+fn requote_beside_a_flood(thirds: usize) {
     simulate(async |rig, traders| {
         let makers = keys("maker", 4);
         rig.fund(&makers, 250).await;
@@ -339,16 +351,18 @@ fn cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders() {
         for half in flood.chunks(2_000) {
             send(rig.connect().await, half.to_vec(), millis(1));
         }
-        // The cancels need a third of the thread.
+        let count = 660 * thirds;
         let unknown = Instruction::Cancel { order: OrderRef::ClientId(ClientOrderId([1; 16])) };
         let requotes =
-            batches(&makers, 660, taking(Sell, 1, false)).zip(batches(&makers, 660, unknown));
+            batches(&makers, count, taking(Sell, 1, false)).zip(batches(&makers, count, unknown));
         let connection = rig.connect().await;
-        for (quotes, cancels) in requotes {
+        for (number, (quotes, cancels)) in requotes.enumerate() {
             send(connection.clone(), rig.sign([quotes, cancels]).await, Duration::ZERO);
-            sleep(millis(3)).await;
+            if number % thirds == 0 {
+                sleep(millis(3)).await;
+            }
         }
         let wait = wait_for(rig, &connection, &makers[0], trade(1, CANCEL_ALL)).await;
-        assert!(wait <= millis(ANSWER_MAX), "{wait:?}");
+        assert!(wait <= millis(ANSWER_MAX), "the cancel waited {wait:?}");
     });
 }

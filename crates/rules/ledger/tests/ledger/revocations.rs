@@ -154,9 +154,7 @@ fn a_replaced_leader_bars_orders_in_its_last_blocks_and_not_later() {
     assert_eq!(refusals, [Some(Refusal::Overloaded), None]);
 }
 
-/// An open bug: `journal/bugs/stranger-fills-the-room-for-revocations.md`.
 #[test]
-#[should_panic = "the stranger left no room"]
 fn a_strangers_revocations_leave_room_for_a_traders() {
     let (mut venue, _) = pair();
     let id = order(&mut venue, false).command.id();

@@ -84,12 +84,17 @@ impl Ledgers {
 
     /// An honest relay whose path to the present leader of `ledger` is [`Narrow`].
     pub async fn narrow_relay(&self, ledger: LedgerId) {
+        let config = Config::new(self.client.deployment().clone());
+        tokio::spawn(tidewater_relay::run(self.narrow_host(ledger).await, config));
+    }
+
+    pub async fn narrow_host(&self, ledger: LedgerId) -> host::Host {
         let seat = self.leader(ledger).await.replica.index();
         let deployment = self.client.deployment().clone();
         let address = deployment.ledgers[ledger.index()].replicas[seat].client_address.clone();
         let mut host = self.world.machine("relay").start();
         host.net = Arc::new(Narrow { net: host.net, address });
-        tokio::spawn(tidewater_relay::run(host, Config::new(deployment)));
+        host
     }
 
     pub fn cut_off_relays(&self) {

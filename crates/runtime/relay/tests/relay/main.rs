@@ -432,3 +432,25 @@ async fn carrying_once_says_that_it_delivered_though_it_saw_nothing_committed() 
     assert_eq!(to_venue.unwrap().messages, 0, "{trip:?}");
     assert!(trip.outcome.is_err() && trip.has_delivered, "{trip:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_large_packets_miss_the_leader_goes_through_a_follower() {
+    let ledgers = Ledgers::start().await;
+    let host = ledgers.narrow_host(LedgerId::VENUE).await;
+    let client = client::Client::new(host, ledgers.client.deployment().clone());
+    let term = ledgers.leader(LedgerId::VENUE).await.term;
+    let order = wire::OrderRef::ClientId(wire::ClientOrderId([1; 16]));
+    let cancel = async || {
+        let instructions = vec![wire::Instruction::Cancel { order }; wire::INSTRUCTIONS_MAX];
+        let action = wire::Action::Trade { account: None, instructions };
+        let signed = client.venue().sign(&wire::SecretKey::from_phrase("maker"), action).await?;
+        client.venue().submit(signed).await
+    };
+    _ = tokio::time::timeout(16_000 * MS, cancel()).await;
+    for _ in 0..3 {
+        let receipt = tokio::time::timeout(1_000 * MS, cancel()).await;
+        receipt.expect("it stayed on the narrow path").unwrap();
+        sleep(20_000 * MS).await;
+    }
+    assert_eq!(ledgers.leader(LedgerId::VENUE).await.term, term);
+}

@@ -375,15 +375,15 @@ async fn a_resumed_feed_of_a_market_that_the_ledger_lacks_is_refused() {
     }
 }
 
-/// An open bug: `journal/bugs/restart-costs-a-resumed-feed-its-updates.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "is not an update"]
 async fn a_feed_resumes_from_just_before_the_snapshot_that_its_replica_loaded() {
     let world = host::simulated::World::new(1);
     let mut group = Group::start(&world, crate::HOME, crate::frequent_snapshots()).await;
-    let block = group.run(&alice(), add(alice().public(), 1)).await.block;
+    let too_old = group.run(&alice(), add(alice().public(), 1)).await.block;
+    pass(11_000).await;
+    let (block, mut missed) = (group.run(&alice(), add(alice().public(), 1)).await.block, vec![]);
     for _ in 0..200 {
-        group.run(&alice(), add(alice().public(), 1)).await;
+        missed.push(group.run(&alice(), add(alice().public(), 1)).await.block);
         pass(10).await;
     }
     let follower = group.ranks().await[1];
@@ -391,5 +391,11 @@ async fn a_feed_resumes_from_just_before_the_snapshot_that_its_replica_loaded() 
     group.seats[follower].start();
     group.serving(follower).await;
     pass(1_000).await;
-    update(&mut follow(&group, follower, Some(FeedPosition { sequence: 1, block })).await).await;
+    let resume = |block| follow(&group, follower, Some(FeedPosition { sequence: 1, block }));
+    let (mut late, mut feed) = (resume(too_old).await, resume(block).await);
+    for block in missed {
+        let item = next(&mut feed).await;
+        assert!(matches!(item, Response::Update { at, .. } if at.number == block), "{item:?}");
+    }
+    assert!(matches!(next(&mut late).await, Response::Snapshot { .. }));
 }

@@ -18,6 +18,7 @@ mod overload;
 mod paths;
 mod reads;
 mod records;
+mod revocations;
 mod sick;
 mod slow;
 mod snapshots;

@@ -1,0 +1,35 @@
+//! On a collateral ledger, keys and connections that hold nothing have one small share between them.
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use wire::*;
+
+use crate::rig::{ASSET, DAY, HOME, keys, leader_of, millis, quiet_trader, send, simulate};
+
+#[test]
+fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
+    simulate(async |rig, _| {
+        let (owner, keeper) = (quiet_trader(), keys("keeper", 1).remove(0));
+        let (asset, amount, life) = (ASSET, Amount::whole(10), DAY);
+        let terms = KeeperTerms { key: keeper.public(), budget: amount, life, lien_life_max: life };
+        let approval = Action::ApproveKeeper { asset, terms: Some(terms) };
+        rig.home.execute(&owner, approval).await.unwrap();
+        // The flood is then three seconds of work.
+        rig.home_machines.iter().for_each(|it| it.set_step_time(millis(1) / 2));
+        let (lock, leader) = (Action::Lock { asset, amount, life }, leader_of(&rig.home).await);
+        let connections = join_all((0..1_000).map(|_| rig.connect_to(HOME, leader))).await;
+        for (connection, key) in connections.into_iter().zip(keys("stranger", 1_000)) {
+            let locks = join_all((0..6).map(|_| rig.home.sign(&key, lock.clone()))).await;
+            send(connection, locks.into_iter().map(Result::unwrap).collect(), millis(200));
+        }
+        sleep(millis(700)).await;
+        let upkeep = Upkeep::Lock { asset, amount, life };
+        let keep = Action::Keep { owner: owner.public(), upkeep };
+        let own = std::iter::repeat_n((&owner, lock), 4);
+        for (signer, action) in own.chain([(&keeper, keep)]) {
+            let sent = Instant::now();
+            rig.home.execute(signer, action).await.unwrap();
+            assert!(sent.elapsed() <= millis(100), "{:?}", sent.elapsed());
+        }
+    });
+}
