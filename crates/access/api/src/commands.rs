@@ -125,9 +125,11 @@ async fn outcome(
 #[utoipa::path(post, path = "/v1/revoke", request_body = RevocationWanted, responses((status = OK, body = Revoked)))]
 async fn revoke(
     State(gateway): State<Gateway>,
+    Extension(permit): Extension<Permit>,
     Body(RevocationWanted { orders, secrets, replicas }, _): Body<RevocationWanted>,
 ) -> Answer<Revoked> {
-    Ok(Json(Revoked { lists: gateway.venue().revoke(&orders, &secrets, &replicas).await? }))
+    let lists = gateway.venue().clone().revoke(orders, secrets, replicas, permit.caller).await?;
+    Ok(Json(Revoked { lists }))
 }
 
 /// The bytes to sign for a command

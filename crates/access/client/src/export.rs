@@ -1,22 +1,33 @@
 //! A ledger's whole state after one block: page by page as three of its replicas give it, or in its
 //! own encoding from one.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 use wire::stream::{Request, Response};
-use wire::{BlockInfo, QUORUM, Role, Span};
+use wire::{BlockInfo, QUORUM, Refusal, Role, Span, Stamp};
 
-use crate::{Endpoint, Error, Ledger, Overflow, Result, Subscription};
+use crate::{Connection, Endpoint, Error, Ledger, Overflow, Result, Subscription};
 
 /// Every replica must hear of the request before it executes the block.
 const NOTICE: Span = Span::seconds(1);
 /// How long to wait to hear which replicas are followers.
 const STATUS_TIME_MAX: Duration = Duration::from_millis(500);
 const PAGE_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// How long a reader waits in line at a replica, which is longer than any other can keep a turn.
+pub const TURN_WAIT_MAX: Duration = Duration::from_secs(700);
+/// An export from this stamp only reserves a turn for its connection's next one.
+pub const RESERVING: Stamp = Stamp(0);
+/// Why it is then refused, once it has that turn.
+pub const STAMP_PASSED: &str = "this replica has passed that stamp";
+/// Why an export is refused if it gets no turn.
+pub const BUSY: &str = "this replica is already exporting its state";
 
 /// An export that three replicas are sending.
 pub struct Export {
@@ -30,20 +41,58 @@ pub struct Export {
 
 type Page = (BlockInfo, Bytes);
 
+/// How many replicas have given a turn, and how many still may.
+struct Tally {
+    waiting: usize,
+    reserved: usize,
+}
+
+impl Tally {
+    fn count(&mut self, is_reserved: bool) {
+        self.waiting -= 1;
+        self.reserved += usize::from(is_reserved);
+    }
+
+    fn is_decided(&self) -> bool {
+        self.reserved >= QUORUM || self.reserved + self.waiting < QUORUM
+    }
+}
+
 impl Ledger {
     /// Starts an export at a block a moment from now. A gateway serves none.
     pub async fn export(&self) -> Result<Export> {
-        self.start_export(Request::Export { from: self.now().await?.after(NOTICE) }).await
+        self.start_export(self.now().await?, |from| Request::Export { from }).await
     }
 
     /// Starts an export at the first block of the latest restore that three replicas executed.
     pub async fn restored_export(&self) -> Result<Export> {
-        self.start_export(Request::RestoredExport).await
+        self.start_export(Stamp(0), |_| Request::RestoredExport).await
     }
 
-    async fn start_export(&self, request: Request) -> Result<Export> {
-        let start = |endpoint| self.first_page(endpoint, &request);
-        let ((at, page), sources) = agree(self, self.endpoints().into_iter().map(start)).await?;
+    /// Reserves turns, and once three replicas have given one, asks them all for the same block.
+    async fn start_export(&self, now: Stamp, request: fn(Stamp) -> Request) -> Result<Export> {
+        let (endpoints, began) = (self.endpoints(), Instant::now());
+        let tally = &watch::Sender::new(Tally { waiting: endpoints.len(), reserved: 0 });
+        let request = &async move {
+            _ = tally.subscribe().wait_for(Tally::is_decided).await;
+            request(now.after(began.elapsed().into()).after(NOTICE))
+        }
+        .shared();
+        let start = |endpoint| async move {
+            let opened = self.open_for_export(&endpoint).await;
+            let is_reserved = match &opened {
+                Ok(connection) => tokio::select! {
+                    biased;
+                    is_reserved = reserve(connection) => is_reserved,
+                    _ = request.clone() => false,
+                },
+                Err(_) => false,
+            };
+            tally.send_modify(|it| it.count(is_reserved));
+            let (connection, request) = (opened?, request.clone().await);
+            read(connection.subscribe(0, &request, Overflow::Wait)).await
+        };
+        let ((at, page), sources) = agree(self, endpoints.into_iter().map(start)).await?;
         Ok(Export { ledger: self.clone(), at, page, sources })
     }
 
@@ -57,38 +106,37 @@ impl Ledger {
             let role = status.as_ref().ok().map(|it| it.role);
             (role != Some(Role::Follower), role != Some(Role::Leader))
         });
-        for (endpoint, _) in replicas {
-            match timeout(PAGE_TIME_MAX, self.state_from(endpoint, present)).await {
-                Ok(Ok(state)) => return Ok(state),
-                Ok(Err(failure)) => cause = failure,
-                Err(_) => cause = "it was too slow".to_owned(),
+        let mut tries = VecDeque::from_iter(replicas.into_iter().map(|(it, _)| (it, false)));
+        while let Some((endpoint, waits)) = tries.pop_front() {
+            match self.state_from(&endpoint, present, waits).await {
+                Ok(state) => return Ok(state),
+                Err(failure) => cause = failure,
+            }
+            // It waits in line only if no replica has a turn free.
+            if !waits && cause == Refusal::unavailable(BUSY).to_string() {
+                tries.push_back((endpoint, true));
             }
         }
         let cause = format!("no replica gave its state: {cause}");
         Err(Error::Unreachable { ledger: self.name().to_owned(), cause })
     }
 
-    async fn state_from(&self, endpoint: Endpoint, present: BlockInfo) -> Result<Vec<u8>, String> {
-        let ((at, mut page), mut source) = self.first_page(endpoint, &Request::State).await?;
-        if at.number < present.number {
-            return Err("it is behind".to_owned());
+    async fn state_from(
+        &self,
+        endpoint: &Endpoint,
+        present: BlockInfo,
+        waits: bool,
+    ) -> Result<Vec<u8>, String> {
+        let connection = self.open_for_export(endpoint).await?;
+        if waits {
+            reserve(&connection).await;
         }
-        let mut state = vec![];
-        while !page.is_empty() {
-            state.extend_from_slice(&page);
-            ((_, page), source) = read(source).await?;
-        }
-        Ok(state)
+        let state = timeout(PAGE_TIME_MAX, read_state(&connection, present)).await;
+        state.map_err(|_| "it was too slow")?
     }
 
-    async fn first_page(
-        &self,
-        endpoint: Endpoint,
-        request: &Request,
-    ) -> Result<(Page, Subscription), String> {
-        let opened = self.redialer().dialer().open(&endpoint).await;
-        let connection = opened.map_err(|error| error.to_string())?;
-        read(connection.subscribe(0, request, Overflow::Wait)).await
+    async fn open_for_export(&self, endpoint: &Endpoint) -> Result<Connection, String> {
+        self.redialer().dialer().open(endpoint).await.map_err(|error| error.to_string())
     }
 }
 
@@ -105,8 +153,29 @@ impl Export {
     }
 }
 
+/// Waits for a turn, and says whether `connection` has one for its next export.
+async fn reserve(connection: &Connection) -> bool {
+    let mut call = connection.subscribe(0, &Request::Export { from: RESERVING }, Overflow::Wait);
+    let reserved = Response::Refused(Refusal::unavailable(STAMP_PASSED));
+    matches!(timeout(TURN_WAIT_MAX, call.next()).await, Ok(Some((_, it))) if it == reserved)
+}
+
+async fn read_state(connection: &Connection, present: BlockInfo) -> Result<Vec<u8>, String> {
+    let source = connection.subscribe(0, &Request::State, Overflow::Wait);
+    let ((at, mut page), mut source) = read(source).await?;
+    if at.number < present.number {
+        return Err("it is behind".to_owned());
+    }
+    let mut state = vec![];
+    while !page.is_empty() {
+        state.extend_from_slice(&page);
+        ((_, page), source) = read(source).await?;
+    }
+    Ok(state)
+}
+
 async fn read(mut source: Subscription) -> Result<(Page, Subscription), String> {
-    match source.next().await {
+    match timeout(PAGE_TIME_MAX, source.next()).await.map_err(|_| "a replica was too slow")? {
         Some((_, Response::Export { at, page })) => Ok(((at, page), source)),
         Some((_, Response::Refused(refusal))) => Err(refusal.to_string()),
         _ => Err("a replica hung up".to_owned()),
@@ -119,8 +188,8 @@ async fn agree(
     reads: impl Iterator<Item = impl Future<Output = Result<(Page, Subscription), String>>>,
 ) -> Result<(Page, Vec<Subscription>)> {
     let (mut reads, mut given): (FuturesUnordered<_>, _) = (reads.collect(), vec![]);
-    let mut cause = "they differ, or are too slow".to_owned();
-    while let Ok(Some(read)) = timeout(PAGE_TIME_MAX, reads.next()).await {
+    let mut cause = "they differ".to_owned();
+    while let Some(read) = reads.next().await {
         let Ok((page, source)) = read.map_err(|failure| cause = failure) else { continue };
         given.push((page.clone(), source));
         if given.iter().filter(|(other, _)| *other == page).count() == QUORUM {

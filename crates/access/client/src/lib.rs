@@ -26,7 +26,7 @@ mod connection;
 mod directory;
 mod driver;
 mod error;
-mod export;
+pub mod export;
 mod feed;
 mod feeds;
 mod finder;

@@ -39,6 +39,9 @@ const GATEWAY_MARK_GAP: Duration = Duration::from_secs(1);
 /// A connection to a gateway is replaced once a mark has waited this many gaps behind other answers.
 const GATEWAY_BACKLOG_GAPS_MAX: u32 = 3;
 
+/// How long new connections avoid a path to the leader that carries only small calls.
+const DETOUR_TIME: Duration = Duration::from_secs(5);
+
 /// A follower is left once it has been found behind this many times in a row.
 const STRIKES_MAX: u32 = 3;
 /// A spare stays this long after its main connection has joined it, so that both do not move at once.
@@ -282,6 +285,12 @@ impl State {
                 () = watch_over(finder, &connection) => {}
                 () = finder.unseated(replica) => {}
                 never = probe_after_cuts(finder, replica, &connection) => never,
+            }
+            // A path that loses large packets stalls each connection in turn, while surveys pass.
+            let leads = finder.leader().borrow().as_ref().is_some_and(|it| it.endpoint == *replica);
+            let has_stalled = connection.activity().is_pinged && connection.through().is_none();
+            if leads && has_stalled && !finder.is_silent(replica) {
+                finder.miss_leader(DETOUR_TIME);
             }
         }
     }

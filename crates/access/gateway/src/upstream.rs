@@ -39,6 +39,7 @@ pub struct Upstream {
     prover: Prover,
     /// For revocations, which then do not wait behind the orders that are being shed.
     revoker: Ledger,
+    revoked_orders: Turns,
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
@@ -82,6 +83,7 @@ impl Upstream {
             survivor: follower.survivor(),
             prover: Prover::new(follower),
             revoker: leader.separate(),
+            revoked_orders: Turns::new(REVOKED_ORDERS_MAX),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             shedding: Arc::default(),
@@ -222,15 +224,26 @@ impl Upstream {
 
     /// Revokes `orders` together with other callers', and gives the signed lists that name any of them.
     pub async fn revoke(
-        &self,
-        orders: &[CommandId],
-        secrets: &[OrderSecret],
-        replicas: &[Key],
+        self: Arc<Self>,
+        orders: Vec<CommandId>,
+        secrets: Vec<OrderSecret>,
+        replicas: Vec<Key>,
+        caller: Caller,
     ) -> Result<Vec<SignedRevocations>, Refusal> {
         if self.leader.id() != LedgerId::VENUE {
             return Err(Refusal::WrongLedger);
         }
-        self.revoker.revoke(orders, secrets, replicas).await.map_err(client::Error::into_refusal)
+        Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
+        Refusal::unless_within("secrets", secrets.len(), REVOCATIONS_MAX)?;
+        Refusal::unless_within("replicas", replicas.len(), KEYS)?;
+        to_its_end(async move {
+            let count = orders.len().max(1) as u16;
+            let turns = self.revoked_orders.take_many(&caller, count, REVOCATION_WAIT_MAX).await;
+            let _turns = turns.ok_or(Refusal::Overloaded)?;
+            let lists = self.revoker.revoke(&orders, &secrets, &replicas).await;
+            lists.map_err(client::Error::into_refusal)
+        })
+        .await
     }
 
     /// A linearizable read that is not waited for long.

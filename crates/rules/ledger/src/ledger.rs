@@ -688,10 +688,13 @@ impl<R: Rules> Ledger<R> {
         if is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
             self.overtaken.add(orders, self.last.stamp);
         } else if self.version.has(Change::OnlySignersRevoke) {
-            self.revoked
-                .add(&Vec::from_iter(orders.iter().map(|it| it.hashed())), self.last.stamp)?;
+            self.revoked.add(
+                &Vec::from_iter(orders.iter().map(|it| it.hashed())),
+                self.last.stamp,
+                self.version,
+            )?;
         } else {
-            self.revoked.add(orders, self.last.stamp)?;
+            self.revoked.add(orders, self.last.stamp, self.version)?;
         }
         Ok(Done::Accepted)
     }

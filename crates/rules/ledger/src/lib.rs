@@ -41,6 +41,7 @@ pub use gate::Gate;
 pub use ledger::{Executed, Ledger, TERMS_SKIPPED_BY_RESTORE};
 pub use mandates::Mandates;
 pub use reading::{Answer, Reading, Step};
+pub use revoked::revocation_cost;
 pub use rules::{Arrears, Context, LinkState, Peer, Rules, Trader, Uncounted, Work};
 pub use table::Listed;
 pub use totals::{TotalsByOwner, count_between};

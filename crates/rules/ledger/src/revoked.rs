@@ -5,18 +5,30 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Command, CommandId, DEADLINE_MAX, Key, REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT, Refusal,
-    Revocation, ShedOrder, Stamp, Verified, Version,
+    Change, Command, CommandId, DEADLINE_MAX, Key, REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT,
+    Refusal, Revocation, ShedOrder, Span, Stamp, Verified, Version,
 };
 
 use crate::stored::{read_map, write_map};
 
 /// Enough for 350,000 a second with the default deadline of 3 s. They then add 16 MiB to each cut.
 const REVOKED_MAX: usize = 1 << 20;
-/// Past this many, only short lives are taken. So keeping it full takes 230,000 revocations a second.
+/// Past this many, version 4 takes only short lives.
 const REVOKED_FOR_LONG_MAX: usize = REVOKED_MAX / 8;
+/// A shorter life costs as much as this, since a caller could aim ever shorter ones at one deadline.
+const LIFE_CHARGED_MIN: Span = Span(REVOCATION_LIFE_MAX.0 / 4);
+/// The room from version 5. At [`revocation_cost`], even that caller fills only 1 + ln 4 times `REVOKED_MAX`.
+const PACED_MAX: usize = REVOKED_MAX * 5 / 2;
 /// How many more a block may forget than it adds, so that none pauses for long.
 const FORGET_PER_BLOCK: usize = 1_024;
+
+/// How long a leader waits, after it takes a revocation of `orders`, before it takes another. They
+/// then expire as fast as they come, so nobody can fill their room.
+pub fn revocation_cost(orders: &[Revocation], now: Stamp) -> Span {
+    let life =
+        |it: &Revocation| it.deadline.since(now).clamp(LIFE_CHARGED_MIN, REVOCATION_LIFE_MAX);
+    Span(orders.iter().map(|it| life(it).0).sum::<u64>().div_ceil(REVOKED_MAX as u64))
+}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Revoked(
@@ -26,14 +38,23 @@ pub(crate) struct Revoked(
 
 impl Revoked {
     /// Revokes all of `orders`, or none.
-    pub fn add(&mut self, orders: &[Revocation], now: Stamp) -> Result<(), Refusal> {
+    pub fn add(
+        &mut self,
+        orders: &[Revocation],
+        now: Stamp,
+        version: Version,
+    ) -> Result<(), Refusal> {
         let life = orders.iter().map(|it| it.deadline.since(now)).max().unwrap_or_default();
         let cause = format_args!(
             "an order can be revoked only within {REVOCATION_LIFE_MAX} of its deadline"
         );
         Refusal::unless(life <= REVOCATION_LIFE_MAX, cause)?;
         self.forget(orders.len(), now);
-        let room = if life <= REVOCATION_LIFE_SHORT { REVOKED_MAX } else { REVOKED_FOR_LONG_MAX };
+        let room = match version.has(Change::OnlySignersRevoke) {
+            true => PACED_MAX,
+            false if life <= REVOCATION_LIFE_SHORT => REVOKED_MAX,
+            false => REVOKED_FOR_LONG_MAX,
+        };
         if self.0.len() + orders.len() > room {
             return Err(Refusal::Overloaded);
         }
@@ -130,11 +151,22 @@ fn a_flood_of_distant_deadlines_displaces_no_near_one() {
 fn a_full_list_takes_no_more_until_some_have_expired() {
     let at = |deadline: usize| Revocation::of(Stamp(deadline as u64), wire::Hash([0; 32]));
     let mut revoked = Revoked::default();
-    revoked.add(&Vec::from_iter((0..REVOKED_FOR_LONG_MAX).map(at)), Stamp(0)).unwrap();
-    assert_eq!(revoked.add(&[at(5_000_000)], Stamp(0)), Err(Refusal::Overloaded));
-    revoked.add(&Vec::from_iter((REVOKED_FOR_LONG_MAX..REVOKED_MAX).map(at)), Stamp(0)).unwrap();
+    revoked.add(&Vec::from_iter((0..REVOKED_FOR_LONG_MAX).map(at)), Stamp(0), Version::V4).unwrap();
+    assert_eq!(revoked.add(&[at(5_000_000)], Stamp(0), Version::V4), Err(Refusal::Overloaded));
+    revoked
+        .add(&Vec::from_iter((REVOKED_FOR_LONG_MAX..REVOKED_MAX).map(at)), Stamp(0), Version::V4)
+        .unwrap();
     let more = [at(REVOKED_MAX), at(REVOKED_MAX + 1)];
-    assert_eq!(revoked.add(&more, Stamp(1)), Err(Refusal::Overloaded));
+    assert_eq!(revoked.add(&more, Stamp(1), Version::V4), Err(Refusal::Overloaded));
     assert!(revoked.contains(at(1)) && !revoked.contains(more[0]));
-    assert_eq!(revoked.add(&more, Stamp(2)), Ok(()));
+    assert_eq!(revoked.add(&more, Stamp(2), Version::V4), Ok(()));
+}
+
+#[test]
+fn paced_revocations_that_all_have_one_deadline_leave_room() {
+    let deadline = Stamp(0).after(REVOCATION_LIFE_MAX);
+    let orders = [Revocation::of(deadline, wire::Hash([0; 32])); wire::REVOCATIONS_MAX];
+    let next = |now: &Stamp| Some(now.after(revocation_cost(&orders, *now)));
+    let taken = std::iter::successors(Some(Stamp(0)), next).take_while(|now| *now <= deadline);
+    assert!(taken.count() * orders.len() + 100_000 < PACED_MAX);
 }

@@ -167,6 +167,7 @@ async fn start<R: Rules>(
         archive: archive.clone(),
         exports,
         seeds: Turns::new(limits::SEEDS_MAX),
+        revocations: Default::default(),
         notices: Default::default(),
         node: node.clone(),
     };

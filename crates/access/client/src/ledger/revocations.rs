@@ -26,8 +26,11 @@ use crate::{Error, Result};
 const BATCH_GAP: Duration = Duration::from_millis(20);
 /// They are a gap further apart for each so many that are under way, so slow answers make them fuller.
 const BATCHES_PER_GAP: usize = 4;
-/// With this many under way, more are refused. That is 30,000 orders a second even if the venue revokes none.
-const BATCHES_MAX: usize = 128;
+/// With this many under way, a client begins no more for its own orders. That is 30,000 orders a second
+/// even if the venue revokes none.
+const OWN_BATCHES_MAX: usize = 128;
+/// The same for its callers'. A gateway lets in as many orders, which may only half fill their batches.
+const BATCHES_MAX: usize = 4 * OWN_BATCHES_MAX;
 /// How long a batch waits for its command. Those of its orders that have expired need none.
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(1);
 /// One deadline past a limit of the venue's fails a whole command, so this much is allowed for the clock.
@@ -100,7 +103,7 @@ impl Ledger {
         Refusal::unless(secrets.is_empty() || secrets.len() == orders.len(), cause)?;
         let wanted =
             orders.iter().enumerate().map(|(place, it)| (*it, secrets.get(place).copied()));
-        let all = self.join_batch(&Vec::from_iter(wanted))?.await?;
+        let all = self.join_batch(&Vec::from_iter(wanted), BATCHES_MAX)?.await?;
         let mut hashes = Vec::from_iter(orders.iter().map(CommandId::hash));
         hashes.sort_unstable();
         let names_any = |list: &&SignedRevocations| {
@@ -122,14 +125,19 @@ impl Ledger {
             return false;
         }
         let id = order.id();
-        let Ok(lists) = self.join_batch(&[(id, Some(self.secret_of(id.request)))]) else {
+        let Ok(lists) = self.join_batch(&[(id, Some(self.secret_of(id.request)))], OWN_BATCHES_MAX)
+        else {
             return false;
         };
         let hash = id.hash();
         lists.await.is_ok_and(|lists| lists.iter().any(|it| it.orders.contains(&hash)))
     }
 
-    fn join_batch(&self, orders: &[Wanted]) -> Result<Shared<BoxFuture<'static, Lists>>> {
+    fn join_batch(
+        &self,
+        orders: &[Wanted],
+        most: usize,
+    ) -> Result<Shared<BoxFuture<'static, Lists>>> {
         let misunderstood_at = *self.0.revocations.misunderstood_at.lock();
         if misunderstood_at.is_some_and(|it| it.elapsed() < OLD_SERVER_PAUSE) {
             return Err(self.unreachable(Some("it is too old to revoke orders".into())));
@@ -149,7 +157,7 @@ impl Ledger {
             None => now,
         };
         let room = self.0.revocations.room.clone().try_acquire_owned();
-        let room = room.map_err(|_| Refusal::Overloaded)?;
+        let room = room.ok().filter(|_| under_way < most).ok_or(Refusal::Overloaded)?;
         let orders = Arc::new(Mutex::new(Some(orders.to_vec())));
         let (ledger, gathered) = (self.clone(), orders.clone());
         let task = tokio::spawn(async move {

@@ -231,7 +231,7 @@ impl Session {
             }
             Request::RevokeOwn { orders, secrets, replicas } => {
                 self.revocations += 1;
-                let answer = async move { upstream.revoke(&orders, &secrets, &replicas).await };
+                let answer = upstream.revoke(orders, secrets, replicas, self.permit.caller.clone());
                 self.calls.push(answer.map(move |it| Answered::Revoked(id, it)).boxed());
             }
             Request::Evidence(asked) => {

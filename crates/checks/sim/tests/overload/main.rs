@@ -4,6 +4,7 @@
 //! simulated milliseconds. [`watch`] holds every block to its bound in steps. Shares are percentages
 //! of the thread, for messages, background work, cancels and orders, and are a tenth under the weights.
 
+mod exports;
 mod followers;
 mod locks;
 mod proofs;

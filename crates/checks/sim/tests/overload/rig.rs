@@ -83,7 +83,8 @@ impl Rig {
             sleep(millis(100)).await;
         }
         let leader = leader_of(&venue).await;
-        let mut rig = Self { deployment, venue, home, mark, host, machines, home_machines, leader, relay };
+        let mut rig =
+            Self { deployment, venue, home, mark, host, machines, home_machines, leader, relay };
         rig.start_relay();
         rig
     }

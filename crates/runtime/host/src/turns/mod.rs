@@ -53,11 +53,12 @@ impl Caller {
 
 pub struct Turns(Arc<Mutex<Pool>>);
 
-/// One turn, until this is dropped.
+/// One turn, or several that were taken together, until this is dropped.
 pub struct Turn {
     pool: Arc<Mutex<Pool>>,
     caller: Caller,
     number: u64,
+    count: isize,
 }
 
 /// A connection's calls that wait, oldest first.
@@ -81,7 +82,12 @@ impl Turns {
 
     /// Waits for a turn, for `patience` at most. Cancel-safe.
     pub async fn take(&self, caller: &Caller, patience: Duration) -> Option<Turn> {
-        self.wait(caller, patience, None).await
+        self.take_many(caller, 1, patience).await
+    }
+
+    /// The same for so many turns at once. Later callers wait until that many are free.
+    pub async fn take_many(&self, caller: &Caller, count: u16, patience: Duration) -> Option<Turn> {
+        self.wait(caller, count as isize, patience, None).await
     }
 
     /// The same for a turn that is on a [lease](Turn::lease) of that `length` from when it is given,
@@ -92,18 +98,19 @@ impl Turns {
         patience: Duration,
         length: Duration,
     ) -> Option<Turn> {
-        self.wait(caller, patience, Some(length)).await
+        self.wait(caller, 1, patience, Some(length)).await
     }
 
     async fn wait(
         &self,
         caller: &Caller,
+        count: isize,
         patience: Duration,
         lease: Option<Duration>,
     ) -> Option<Turn> {
         let (grant, mut granted) = oneshot::channel();
-        let number = self.0.lock().enqueue(Call { caller: caller.clone(), lease, grant });
-        let turn = Turn { pool: self.0.clone(), caller: caller.clone(), number };
+        let number = self.0.lock().enqueue(Call { caller: caller.clone(), count, lease, grant });
+        let turn = Turn { pool: self.0.clone(), caller: caller.clone(), number, count };
         let waiting = async {
             while timeout(RECALL_GAP, &mut granted).await.is_err() {
                 self.0.lock().recall();
@@ -115,6 +122,7 @@ impl Turns {
 
 struct Call {
     caller: Caller,
+    count: isize,
     lease: Option<Duration>,
     grant: oneshot::Sender<()>,
 }
@@ -129,7 +137,7 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.pool.lock().leave(&self.caller, self.number);
+        self.pool.lock().leave(&self.caller, self.number, self.count);
     }
 }
 
@@ -142,9 +150,9 @@ impl Pool {
         number
     }
 
-    fn leave(&mut self, caller: &Caller, number: u64) {
+    fn leave(&mut self, caller: &Caller, number: u64, count: isize) {
         let calls = self.sources.get(&caller.source).1.get(&caller.connection).1;
-        let (held, waiting) = if calls.contains_key(&number) { (0, -1) } else { (-1, 0) };
+        let (held, waiting) = if calls.contains_key(&number) { (0, -1) } else { (-count, 0) };
         self.count(caller, held, waiting, |calls| _ = calls.remove(&number));
         self.leases.remove(&number);
         self.recalled.take_if(|recalled| *recalled == number);
@@ -165,16 +173,17 @@ impl Pool {
         })
     }
 
-    fn next(&self) -> Option<(u64, Caller)> {
+    fn next(&self) -> Option<(u64, Caller, isize)> {
         let (number, call) = self.sources.first()?.first()?.first_key_value()?;
-        Some((*number, call.caller.clone()))
+        Some((*number, call.caller.clone(), call.count))
     }
 
     fn hand_out(&mut self) {
-        while self.free > 0
-            && let Some((number, caller)) = self.next()
+        while let Some((number, caller, count)) = self.next()
+            && count.unsigned_abs() <= self.free
         {
-            let call = self.count(&caller, 1, -1, |calls| calls.remove(&number).expect("it waits"));
+            let call =
+                self.count(&caller, count, -1, |calls| calls.remove(&number).expect("it waits"));
             self.leases
                 .extend(call.lease.map(|length| (number, (caller, Instant::now() + length))));
             _ = call.grant.send(());
@@ -190,7 +199,7 @@ impl Pool {
 
     /// Cuts off the largest holder that must give way to the next caller.
     fn recall(&mut self) {
-        let Some((_, next)) = self.next().filter(|_| self.recalled.is_none()) else { return };
+        let Some((_, next, _)) = self.next().filter(|_| self.recalled.is_none()) else { return };
         let (now, own) = (Instant::now(), self.held_by(&next));
         let liable = self.leases.iter().filter(|(_, (holder, end))| {
             let level = usize::from(holder.source == next.source);

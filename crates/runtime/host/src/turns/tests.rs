@@ -30,7 +30,7 @@ async fn flood(
         flood.spawn(async move {
             loop {
                 let recalled = cut.notified();
-                match turns.wait(&caller, PATIENCE, lease).await {
+                match turns.wait(&caller, 1, PATIENCE, lease).await {
                     Some(_turn) if lease.is_some() => recalled.await,
                     _turn => sleep(WORK).await,
                 }

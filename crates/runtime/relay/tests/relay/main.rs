@@ -436,6 +436,7 @@ async fn carrying_once_says_that_it_delivered_though_it_saw_nothing_committed() 
 #[tokio::test(start_paused = true)]
 async fn a_client_whose_large_packets_miss_the_leader_goes_through_a_follower() {
     let ledgers = Ledgers::start().await;
+    ledgers.client.venue().overview().await.unwrap();
     let host = ledgers.narrow_host(LedgerId::VENUE).await;
     let client = client::Client::new(host, ledgers.client.deployment().clone());
     let term = ledgers.leader(LedgerId::VENUE).await.term;

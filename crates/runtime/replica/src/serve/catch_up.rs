@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use host::Host;
-use wire::{BlockInfo, Effects, Record, Refusal, Topic, decode};
+use wire::{BlockInfo, Effects, Height, Record, Refusal, Topic, decode};
 
+use super::recent::is_old;
 use super::subscribers::{Subscriber, Subscribers};
+use crate::node::Node;
 use crate::records::{Archive, Bookmark};
 
 /// Replaying this many events takes a few milliseconds, which is as long as other work should wait.
@@ -69,6 +71,32 @@ pub async fn from_records(
         (subscribers, sent_through, outcome) = host.compute(replay).await;
     }
     CaughtUp { subscribers: advanced(subscribers, sent_through), outcome }
+}
+
+/// The earliest of these sorted `blocks` that the records follow with a young one, and that one's height.
+pub async fn earliest_replayable(
+    node: &Node,
+    archive: &Archive,
+    mut blocks: &[u64],
+) -> Option<(u64, Height)> {
+    let (newest, mut earliest) = (node.head.borrow().as_ref()?.block.height, None);
+    while let (earlier, [block, later @ ..]) = blocks.split_at(blocks.len() / 2) {
+        let height = height_after(&node.host, archive, *block).await;
+        match height.filter(|it| !is_old(*it, newest, node.protocol())) {
+            Some(height) => (blocks, earliest) = (earlier, Some((*block, height))),
+            None => blocks = later,
+        }
+    }
+    earliest
+}
+
+async fn height_after(host: &Host, archive: &Archive, block: u64) -> Option<Height> {
+    let mut bookmark = Bookmark::new(block);
+    loop {
+        if let Some(bytes) = archive.read(&mut bookmark).await.ok()?.into_iter().next() {
+            return host.compute(move || Some(decode::<Record>(&bytes).ok()?.block.height)).await;
+        }
+    }
 }
 
 fn advanced(subscribers: Subscribers, sent_through: u64) -> Vec<(Topic, Subscriber)> {

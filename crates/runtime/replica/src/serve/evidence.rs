@@ -60,8 +60,7 @@ async fn find(services: &Services, asked: Evidence) -> Result<Encode, Refusal> {
             })
         }
         Evidence::Page { state, tree, offset } => {
-            let state = evidence.held(state, node.now());
-            let tree = state.and_then(|it| it.trees.as_ref()?.get(usize::from(tree)).cloned());
+            let tree = evidence.read(state, tree, offset, node.now());
             let tree = tree.ok_or_else(|| Refusal::invalid("this replica holds no such tree"))?;
             Box::new(move || tree.page(offset, Evidence::PAGE_BYTES))
         }

@@ -1,9 +1,14 @@
 //! Exports the whole state as it is after an agreed block, so that a reader can compare replicas.
+//!
+//! That needs turns at three replicas at one moment. So a reader first reserves them, by asking for the
+//! state at stamp zero. That call waits in line, and leaves its turn to the connection's next export.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use host::turns::Turns;
+use client::export::{BUSY, RESERVING, STAMP_PASSED, TURN_WAIT_MAX};
+use host::turns::{Turn, Turns};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::Response;
 use wire::{Refusal, Span};
@@ -25,6 +30,14 @@ const TURN_AHEAD: Duration = Duration::from_secs(2);
 /// long as a client waits for the state to be copied.
 const LEASE: Duration = Duration::from_secs(30);
 
+/// A reserved turn is kept while its reader waits out a `LEASE` at other replicas.
+const RESERVED_LEASE: Duration = LEASE.saturating_mul(2);
+const _: () =
+    assert!(TURN_WAIT_MAX.as_secs() > RESERVED_LEASE.as_secs() + EXPORT_TIME_MAX.as_secs());
+
+/// The turn that a connection has reserved.
+pub type Reserved = Arc<Mutex<Option<Turn>>>;
+
 pub struct Exports {
     exporter: Exporter,
     turns: Turns,
@@ -37,17 +50,41 @@ impl Exports {
 }
 
 /// Sends what is `wanted`, and returns why it stopped.
-pub async fn export(services: Arc<Services>, reply: Reply, wanted: Wanted) -> Refusal {
-    match timeout(EXPORT_TIME_MAX, send_pages(&services, &reply, wanted)).await {
+pub async fn export(
+    services: Arc<Services>,
+    reply: Reply,
+    wanted: Wanted,
+    reserved: Reserved,
+) -> Refusal {
+    if let Err(refusal) = services.node.require_sound() {
+        return refusal;
+    }
+    if matches!(wanted, Wanted::Answers { from: RESERVING }) {
+        return reserve(&services.exports.turns, &reply, &reserved).await;
+    }
+    match timeout(EXPORT_TIME_MAX, send_pages(&services, &reply, wanted, &reserved)).await {
         Ok(Ok(())) => Refusal::unavailable("the export has ended"),
         Ok(Err(refusal)) => refusal,
         Err(_) => Refusal::unavailable("the export was read too slowly"),
     }
 }
 
-async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Result<(), Refusal> {
+async fn reserve(turns: &Turns, reply: &Reply, reserved: &Reserved) -> Refusal {
+    if reserved.lock().is_none() {
+        let turn = turns.take_on_lease(&reply.connection.caller, TURN_WAIT_MAX, RESERVED_LEASE);
+        let Some(turn) = turn.await else { return Refusal::unavailable(BUSY) };
+        reserved.lock().get_or_insert(turn);
+    }
+    Refusal::unavailable(STAMP_PASSED)
+}
+
+async fn send_pages(
+    services: &Services,
+    reply: &Reply,
+    wanted: Wanted,
+    reserved: &Reserved,
+) -> Result<(), Refusal> {
     let Services { node, exports, .. } = services;
-    node.require_sound()?;
     // Records and encoded states name their version, so an old reader finds out for itself.
     if let (Wanted::Answers { .. } | Wanted::Restored, Some(head)) = (&wanted, &*node.head.borrow())
     {
@@ -59,13 +96,17 @@ async fn send_pages(services: &Services, reply: &Reply, wanted: Wanted) -> Resul
     if let Wanted::Answers { from } = wanted {
         sleep(Duration::from(from.since(node.likely_stamp())).saturating_sub(TURN_AHEAD)).await;
     }
-    let caller = &reply.connection.caller;
-    let Some(turn) = exports.turns.take_on_lease(caller, TURN_WAIT, LEASE).await else {
-        return Err(Refusal::unavailable("this replica is already exporting its state"));
-    };
+    let mut turn = reserved.lock().take();
+    match &turn {
+        Some(turn) => turn.lease(Instant::now() + LEASE),
+        None => {
+            turn = exports.turns.take_on_lease(&reply.connection.caller, TURN_WAIT, LEASE).await
+        }
+    }
+    let turn = turn.ok_or_else(|| Refusal::unavailable(BUSY))?;
     let lacking = |_| match wanted {
         Wanted::Restored => Refusal::unavailable("this replica has kept no state from a restore"),
-        _ => Refusal::unavailable("this replica has passed that stamp"),
+        _ => Refusal::unavailable(STAMP_PASSED),
     };
     let (at, pages) = (exports.exporter)(wanted, turn).await.map_err(lacking)?;
     let worker = node.host.worker("export", pages);

@@ -5,8 +5,8 @@
 //! that stops executing ends its feeds, so that subscribers move on rather than trust the silence.
 //! A position that a restore from a backup has undone gets a snapshot.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use wire::stream::{FeedMark, Response, Resume};
-use wire::{Query, Refusal, Stamp, Topic};
+use wire::{Height, Query, Refusal, Stamp, Topic};
 
 use super::Reply;
 use super::catch_up::{self, CaughtUp, EVENTS_PER_TURN};
@@ -96,6 +96,10 @@ struct Feeds {
     ahead: Vec<Opening>,
     /// The same, until it has caught up with the leader.
     confirming: JoinSet<(Vec<Opening>, Result<(), Refusal>)>,
+    /// Those that resume from before the state that this replica has just loaded.
+    before_load: Vec<Opening>,
+    /// The same, until the records have shown how far back they may go.
+    dating: JoinSet<(Vec<Opening>, Option<(u64, Height)>)>,
     /// Those that wait for a replay from the records, and the one such replay that may run.
     behind: Vec<(Topic, Subscriber)>,
     catching_up: JoinSet<CaughtUp>,
@@ -126,6 +130,8 @@ pub async fn run(
         replaying: JoinSet::new(),
         ahead: vec![],
         confirming: JoinSet::new(),
+        before_load: vec![],
+        dating: JoinSet::new(),
         behind: vec![],
         catching_up: JoinSet::new(),
         next_replay_at: 0,
@@ -142,9 +148,14 @@ pub async fn run(
             Some(Ok((subscribers, events))) = feeds.replaying.join_next() => {
                 feeds.join(subscribers, Some(events));
             }
+            Some(Ok((openings, earliest))) = feeds.dating.join_next() => {
+                earliest.inspect(|(block, height)| feeds.recent.reach_back(*block, *height));
+                feeds.confirmed(openings, Ok(()));
+            }
             Some(Ok(caught_up)) = feeds.catching_up.join_next() => feeds.caught_up(caught_up),
             _ = ticks.tick() => feeds.tick(),
         }
+        feeds.date_openings();
         let waiting = feeds.resuming.len() + feeds.ahead.len();
         if waiting > 0 && (news.is_empty() || waiting >= REPLAY_BATCH) {
             feeds.resume();
@@ -166,6 +177,7 @@ impl Feeds {
             }
             FeedNews::Open(opening) => match self.register(&opening) {
                 Ok(()) if self.is_ahead(&opening) => self.ahead.push(opening),
+                Ok(()) if self.is_before_load(&opening) => self.before_load.push(opening),
                 Ok(()) => self.resume_or_restart(opening),
                 Err(refusal) => opening.reply.refuse(refusal),
             },
@@ -274,6 +286,23 @@ impl Feeds {
         opening.resume.is_some_and(|from| from.block > self.last_block_and_restore().0)
     }
 
+    fn is_before_load(&self, opening: &Opening) -> bool {
+        self.recent.may_reach_back
+            && opening.resume.is_some_and(|from| from.block < self.recent.replayable_after)
+    }
+
+    fn date_openings(&mut self) {
+        if !self.before_load.is_empty() && self.dating.is_empty() {
+            let (node, archive) = (self.node.clone(), self.archive.clone());
+            let openings = std::mem::take(&mut self.before_load);
+            let blocks = openings.iter().filter_map(|it| Some(it.resume?.block));
+            let blocks = Vec::from_iter(BTreeSet::from_iter(blocks));
+            self.dating.spawn(async move {
+                (openings, catch_up::earliest_replayable(&node, &archive, &blocks).await)
+            });
+        }
+    }
+
     fn confirmed(&mut self, openings: Vec<Opening>, passed: Result<(), Refusal>) {
         match passed {
             Ok(()) => openings.into_iter().for_each(|opening| self.resume_or_restart(opening)),
@@ -379,6 +408,7 @@ impl Feeds {
     fn end_all(&mut self, refusal: &Refusal) {
         (self.resuming, self.ahead, self.confirming) = Default::default();
         (self.replaying, self.behind, self.catching_up) = Default::default();
+        (self.before_load, self.dating) = Default::default();
         while let Some(id) = self.open.keys().next().copied() {
             self.end(id, Some(refusal));
         }

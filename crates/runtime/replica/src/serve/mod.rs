@@ -11,6 +11,7 @@ mod listener;
 mod log;
 mod reads;
 mod recent;
+mod revocations;
 mod session;
 mod streams;
 mod subscribers;
@@ -44,5 +45,13 @@ pub struct Services {
     pub exports: Exports,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: host::turns::Turns,
+    pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
+}
+
+impl Services {
+    async fn submit(&self, commands: Vec<lead::Submission>) {
+        self.forwarding.note_call();
+        _ = self.lead.commands.send(commands).await;
+    }
 }

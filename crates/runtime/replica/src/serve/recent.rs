@@ -26,17 +26,25 @@ pub struct Recent {
     evicted: VecDeque<(u64, Height)>,
     /// A feed may resume from this block, or from a later one.
     pub replayable_after: u64,
+    /// Whether the records may have young blocks from before that, since a state was loaded lately.
+    pub may_reach_back: bool,
+    started_after: u64,
 }
 
 impl Recent {
     pub fn starting_after(block: u64) -> Self {
-        Self { in_memory_after: block, replayable_after: block, ..Self::default() }
+        Self {
+            in_memory_after: block,
+            replayable_after: block,
+            may_reach_back: true,
+            started_after: block,
+            ..Self::default()
+        }
     }
 
     pub fn push(&mut self, at: BlockInfo, effects: Arc<Effects>, protocol: &Protocol, hold: bool) {
         let age = |height: Height| protocol.span_of(height.until(at.height));
-        let age_max = Span::from(REPLAY_TIME_MAX).max(protocol.span_of(REPLAY_PACES_MIN));
-        let is_old = |height| age(height) > age_max;
+        let is_old = |height| is_old(height, at.height, protocol);
         while let Some((oldest, effects)) = self.blocks.pop_front_if(|(oldest, _)| {
             let factor = if hold || age(oldest.height) < HOLD_TIME { HOLD_FACTOR } else { 1 };
             self.weight > factor * REPLAY_EVENTS_MAX || is_old(oldest.height)
@@ -47,14 +55,23 @@ impl Recent {
         }
         while let Some((number, _)) = self.evicted.pop_front_if(|(_, height)| is_old(*height)) {
             self.replayable_after = number;
+            self.may_reach_back &= number <= self.started_after;
         }
         self.weight += weight(&effects);
         self.blocks.push_back((at, effects));
     }
 
+    /// Lets feeds resume from an earlier `block`, until the `height` of the one after it is old.
+    pub fn reach_back(&mut self, block: u64, height: Height) {
+        if self.may_reach_back && block < self.replayable_after {
+            self.evicted.push_front((std::mem::replace(&mut self.replayable_after, block), height));
+        }
+    }
+
     /// Gives up on the blocks that are only in the records.
     pub fn forget_evicted(&mut self) {
         self.evicted.clear();
+        self.may_reach_back = false;
         self.replayable_after = self.in_memory_after;
     }
 
@@ -68,6 +85,12 @@ impl Recent {
     pub fn after(&self, block: u64) -> impl Iterator<Item = &(BlockInfo, Arc<Effects>)> {
         self.blocks.range(self.blocks.partition_point(|(at, _)| at.number <= block)..)
     }
+}
+
+/// Whether a block of that `height` is too old to replay, once the ledger has reached the `newest`.
+pub fn is_old(height: Height, newest: Height, protocol: &Protocol) -> bool {
+    let age_max = Span::from(REPLAY_TIME_MAX).max(protocol.span_of(REPLAY_PACES_MIN));
+    protocol.span_of(height.until(newest)) > age_max
 }
 
 fn weight(effects: &Effects) -> usize {

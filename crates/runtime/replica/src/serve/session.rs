@@ -15,13 +15,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 use wire::stream::{CALL_BYTES_MAX, Call, Dialect, Request, Response, Resume};
-use wire::{OVERTAKEN_MAX, Refusal, Topic};
+use wire::{Action, OVERTAKEN_MAX, REVOCATIONS_MAX, Refusal, Topic};
 
 use super::backlog::Backlog;
 use super::deliveries::Deliveries;
-use super::exports::export;
+use super::exports::{Reserved, export};
 use super::feeds::Opening;
-use super::{FeedNews, Services, evidence, log, streams};
+use super::{FeedNews, Services, evidence, log, revocations, streams};
 use crate::connection::{Connection, Reply};
 use crate::execute::Wanted;
 use crate::lead::Submission;
@@ -81,6 +81,7 @@ struct Session {
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
     building: Arc<tokio::sync::Mutex<()>>,
+    reserved: Reserved,
     deliveries: Deliveries,
     /// Those that have been read, and go to the leader's task together.
     commands: Vec<Submission>,
@@ -102,6 +103,7 @@ impl Session {
             streams,
             by_call,
             building: Arc::default(),
+            reserved: Reserved::default(),
             deliveries,
             commands: vec![],
             last_number: 0,
@@ -208,9 +210,16 @@ impl Session {
             Request::Submit(signed) => {
                 let (signed, number) = (Box::new(signed), self.next_number());
                 let call = Submission { signed, bytes, arrived_at, number, reply };
-                match self.is_behind && call.signed.command.action.opens_risk() {
-                    true => call.shed(),
-                    false => self.commands.push(call),
+                match &call.signed.command.action {
+                    action if self.is_behind && action.opens_risk() => call.shed(),
+                    // The leader refuses a longer one, which must cost others no time.
+                    Action::Revoke { orders } if orders.len() <= REVOCATIONS_MAX => {
+                        let cost = ledger::revocation_cost(orders, node.likely_stamp());
+                        self.submit().await;
+                        let question = self.question(bytes).await;
+                        self.spawn(revocations::submit(services.clone(), call, cost, question));
+                    }
+                    _ => self.commands.push(call),
                 }
             }
             Request::Shed { signer, orders } => {
@@ -279,29 +288,15 @@ impl Session {
                 let to = (destination, lane);
                 self.stream(&reply, streams::proofs(services.clone(), reply.clone(), to, from));
             }
-            Request::Export { from } => {
-                let wanted = Wanted::Answers { from };
-                self.stream(&reply, export(services.clone(), reply.clone(), wanted));
-            }
-            Request::State => {
-                self.stream(&reply, export(services.clone(), reply.clone(), Wanted::State));
-            }
-            Request::RestoredExport => {
-                self.stream(&reply, export(services.clone(), reply.clone(), Wanted::Restored));
-            }
+            Request::Export { from } => self.export(reply, Wanted::Answers { from }),
+            Request::State => self.export(reply, Wanted::State),
+            Request::RestoredExport => self.export(reply, Wanted::Restored),
             Request::Log { after } => {
                 self.stream(&reply, log::ship(services.clone(), reply.clone(), after));
             }
             Request::Evidence(asked) => {
                 let (building, turn) = (self.building.clone(), self.question(bytes).await);
-                while self.streams.try_join_next().is_some() {}
-                self.streams.spawn(evidence::answer(
-                    services.clone(),
-                    reply,
-                    asked,
-                    building,
-                    turn,
-                ));
+                self.spawn(evidence::answer(services.clone(), reply, asked, building, turn));
             }
             Request::Unsubscribe => match self.by_call.remove(&id) {
                 Some(stream) => stream.abort(),
@@ -315,9 +310,18 @@ impl Session {
 
     async fn submit(&mut self) {
         if !self.commands.is_empty() {
-            self.services.forwarding.note_call();
-            _ = self.services.lead.commands.send(std::mem::take(&mut self.commands)).await;
+            self.services.submit(std::mem::take(&mut self.commands)).await;
         }
+    }
+
+    fn spawn(&mut self, call: impl Future<Output = ()> + Send + 'static) {
+        while self.streams.try_join_next().is_some() {}
+        self.streams.spawn(call);
+    }
+
+    fn export(&mut self, reply: Reply, wanted: Wanted) {
+        let (services, reserved) = (self.services.clone(), self.reserved.clone());
+        self.stream(&reply, export(services, reply.clone(), wanted, reserved));
     }
 
     async fn open_feed(&self, reply: Reply, topic: Topic, resume: Option<Resume>) {

@@ -53,17 +53,35 @@ pub struct Evidence {
 
 struct Held {
     state: Arc<Certified>,
+    lease: Lease,
+}
+
+/// How long a held state is safe from being replaced.
+struct Lease {
+    /// The size of its records.
+    bytes: u64,
     since: u64,
     /// When its latest reader began.
     shared_at: u64,
     read_at: u64,
+    /// The bytes that have been read.
+    read: u64,
 }
 
-impl Held {
-    /// When its slowest reader should have finished. Reading it again does not put that off.
-    fn read_by(&self) -> u64 {
-        let bytes = self.state.trees.iter().flatten().map(Tree::record_bytes).sum();
-        self.shared_at + Span::from(time_to_read(bytes)).0
+impl Lease {
+    fn new(bytes: u64, now: u64) -> Self {
+        Self { bytes, since: now, shared_at: now, read_at: now, read: 0 }
+    }
+
+    /// Only reading earns time, and no more than reading all of it once would.
+    fn has_ended(&self, now: u64) -> bool {
+        let earned = Span::from(time_to_read(self.read.min(self.bytes)));
+        self.read_at.min(self.shared_at + earned.0) + SHARED_AGE_MAX.0 < now
+            || self.since + HELD_AGE_MAX.0 < now
+    }
+
+    fn note_read(&mut self, bytes: u64, now: u64) {
+        (self.read, self.read_at) = (self.read + bytes, now);
     }
 }
 
@@ -119,30 +137,33 @@ impl Evidence {
         from: Stamp,
         now: u64,
     ) -> Result<Arc<Certified>, Refusal> {
-        let (mut held, age) = (self.held.lock(), |it: &Held| Span(now.saturating_sub(it.since)));
+        let (mut held, age) =
+            (self.held.lock(), |it: &Held| Span(now.saturating_sub(it.lease.since)));
         let will_do = |it: &&mut Held| {
             it.state.hash == state.hash || it.state.stamp() >= from && age(it) <= SHARED_AGE_MAX
         };
         if let Some(shared) = held.iter_mut().rfind(will_do) {
-            (shared.shared_at, shared.read_at) = (now, now);
+            shared.lease = Lease { shared_at: now, read_at: now, ..shared.lease };
             return Ok(shared.state.clone());
         }
         if held.len() == HELD_MAX {
-            let is_spare = |it: &Held| {
-                it.read_at.min(it.read_by()) + SHARED_AGE_MAX.0 < now || age(it) > HELD_AGE_MAX
-            };
+            let is_spare = |it: &Held| it.lease.has_ended(now);
             let spare = held.iter().position(is_spare).ok_or(Refusal::Overloaded)?;
             self.let_go(held.remove(spare).state);
         }
-        held.push(Held { state: state.clone(), since: now, shared_at: now, read_at: now });
+        let bytes = state.trees.iter().flatten().map(Tree::record_bytes).sum();
+        held.push(Held { state: state.clone(), lease: Lease::new(bytes, now) });
         Ok(state)
     }
 
-    pub fn held(&self, hash: Hash, now: u64) -> Option<Arc<Certified>> {
+    /// A `tree` of a held state, of which the page at `offset` is about to be read.
+    pub fn read(&self, hash: Hash, tree: u8, offset: u64, now: u64) -> Option<Tree> {
         let mut held = self.held.lock();
         let found = held.iter_mut().find(|it| it.state.hash == hash)?;
-        found.read_at = now;
-        Some(found.state.clone())
+        let tree = found.state.trees.as_ref()?.get(usize::from(tree))?.clone();
+        let left = tree.record_bytes().saturating_sub(offset);
+        found.lease.note_read(left.min(wire::stream::Evidence::PAGE_BYTES as u64), now);
+        Some(tree)
     }
 
     /// Notes the links after a block, and lets go of what is no longer needed.
@@ -155,7 +176,7 @@ impl Evidence {
         while kept.len() > 2 && kept[1].0 + MESSAGES_KEPT.0 < now {
             kept.pop_front();
         }
-        let is_idle = |it: &mut Held| it.read_at + HELD_IDLE_MAX.0 < now;
+        let is_idle = |it: &mut Held| it.lease.read_at + HELD_IDLE_MAX.0 < now;
         self.held.lock().extract_if(.., is_idle).for_each(|it| self.let_go(it.state));
     }
 
@@ -187,4 +208,31 @@ fn leaves_no_gap(earlier: &[Link], later: &[Link]) -> bool {
             earlier.lane_epoch() == later.lane_epoch()
                 && lanes.all(|(earlier, later)| later.pruned() <= earlier.size())
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For how many seconds a state of 100 MB is safe, if a page of so many `bytes` is read in each.
+    fn seconds_held(bytes: u64) -> usize {
+        let mut lease = Lease::new(100_000_000, 0);
+        let is_safe = |now: &u64| {
+            lease.note_read(bytes, *now);
+            !lease.has_ended(*now)
+        };
+        (1..).map(|it| Span::seconds(it).0).take_while(is_safe).count()
+    }
+
+    #[test]
+    fn a_large_state_is_held_only_for_a_reader_that_keeps_pace() {
+        assert_eq!([0, 500_000, 1_000_000].map(seconds_held), [3, 6, 103]);
+    }
+
+    /// An open bug: `journal/bugs/stranger-blocks-full-statements.md`.
+    #[test]
+    #[should_panic = "it outlasts a caller's wait"]
+    fn a_large_state_that_a_stranger_really_reads_makes_way_in_time() {
+        assert!(seconds_held(1_000_000) <= 5, "it outlasts a caller's wait");
+    }
 }

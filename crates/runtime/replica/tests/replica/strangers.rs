@@ -7,7 +7,7 @@ use host::simulated::World;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wire::stream::{Call, Evidence, Request, Response, Selection};
-use wire::{KEYS, Span, Stamp, decode, encode};
+use wire::{Span, Stamp, decode, encode};
 
 use crate::commands::Raw;
 use crate::feeds::backlogs::start_gateway;
@@ -120,38 +120,4 @@ async fn an_audit_gets_an_export_beside_a_stranger_who_asks_for_later_ones() {
     pass(500).await;
     let answer = next(&mut group.subscribe(2, Request::State).await).await;
     assert!(matches!(answer, Response::Export { .. }), "the audit was shut out");
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_audit_and_a_risk_desk_get_exports_beside_strangers_who_keep_every_turn() {
-    let group = Group::home().await;
-    // Large records fill a stranger's connection, so its export never ends.
-    for _ in 0..60 {
-        group.run(&alice(), bulky()).await;
-        group.run(&alice(), send_urgent(5_000)).await.outcome.unwrap();
-    }
-    let hold = async |seat: usize| {
-        loop {
-            let mut stranger = Raw::greeted(&group, seat % KEYS).await;
-            for id in 2..10 {
-                stranger.1.queue(&encode(&Call { id, request: Request::Records { after: 0 } }));
-            }
-            let from = group.client.now().await.unwrap().after(Span::seconds(1));
-            stranger.1.queue(&encode(&Call { id: 10, request: Request::Export { from } }));
-            stranger.1.flush().await.unwrap();
-            pass(20_000).await;
-        }
-    };
-    let honest = async {
-        pass(2_000).await;
-        let mut export = group.client.export().await.expect("the audit was shut out");
-        while export.next().await.unwrap().is_some() {}
-        drop(export);
-        pass(22_000).await;
-        group.client.state().await.expect("the risk desk was shut out");
-    };
-    tokio::select! {
-        _ = futures::future::join_all((0..2 * KEYS).map(hold)) => {}
-        done = timeout(Duration::from_secs(120), honest) => done.unwrap(),
-    }
 }
