@@ -440,16 +440,15 @@ async fn a_client_whose_large_packets_miss_the_leader_goes_through_a_follower() 
     let host = ledgers.narrow_host(LedgerId::VENUE).await;
     let client = client::Client::new(host, ledgers.client.deployment().clone());
     let term = ledgers.leader(LedgerId::VENUE).await.term;
-    let order = wire::OrderRef::ClientId(wire::ClientOrderId([1; 16]));
-    let cancel = async || {
-        let instructions = vec![wire::Instruction::Cancel { order }; wire::INSTRUCTIONS_MAX];
-        let action = wire::Action::Trade { account: None, instructions };
+    let order = wire::Revocation::of(wire::Stamp(0), wire::Hash([0; 32]));
+    let send_large = async || {
+        let action = wire::Action::Revoke { orders: vec![order; wire::REVOCATIONS_MAX] };
         let signed = client.venue().sign(&wire::SecretKey::from_phrase("maker"), action).await?;
         client.venue().submit(signed).await
     };
-    _ = tokio::time::timeout(16_000 * MS, cancel()).await;
+    _ = tokio::time::timeout(16_000 * MS, send_large()).await;
     for _ in 0..3 {
-        let receipt = tokio::time::timeout(1_000 * MS, cancel()).await;
+        let receipt = tokio::time::timeout(1_000 * MS, send_large()).await;
         receipt.expect("it stayed on the narrow path").unwrap();
         sleep(20_000 * MS).await;
     }

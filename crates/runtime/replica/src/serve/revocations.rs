@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use host::throttle::Throttle;
+use host::Throttle;
 use host::turns::Turns;
 use tokio::sync::OwnedSemaphorePermit;
 use wire::Span;
