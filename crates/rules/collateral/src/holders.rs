@@ -133,6 +133,12 @@ impl Holders {
         Ok(())
     }
 
+    /// The row of a holding, and how many commands an hour it pays for.
+    pub fn weigh(&self, owner: Key, asset: AssetId) -> Option<(u32, u64)> {
+        let row = self.holders.row_of(&(owner, asset))?;
+        Some((row, self.get(owner, asset).held.0 / self.command_cost(asset).0.max(1)))
+    }
+
     pub fn holds(&self, owner: Key, asset: AssetId) -> bool {
         self.get(owner, asset).held > Amount::ZERO
     }

@@ -16,6 +16,7 @@ mod records;
 mod statement;
 mod sub_accounts;
 mod top_ups;
+mod traders;
 mod warm;
 
 use std::{io, thread};
@@ -97,6 +98,10 @@ impl Rules for Collateral {
             outcomes.extend(commands.iter().map(|command| self.run(context, command)));
         }
         outcomes
+    }
+
+    fn trader(&self, signer: &wire::Key, account: Option<&wire::Key>) -> Option<ledger::Trader> {
+        account.into_iter().chain([signer]).find_map(|owner| self.share_of(signer, owner))
     }
 
     fn holders(&self) -> Vec<wire::Key> {

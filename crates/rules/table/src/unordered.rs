@@ -106,8 +106,9 @@ impl<K: Key, V: Entry> Unordered<K, V> {
         Ok(())
     }
 
+    /// It may differ between replicas, so no result may depend on it.
     #[inline]
-    pub(crate) fn row_of(&self, key: &K) -> Option<u32> {
+    pub fn row_of(&self, key: &K) -> Option<u32> {
         self.lookup.get(key, |row| *self.entry_in(row).0)
     }
 

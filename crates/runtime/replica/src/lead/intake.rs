@@ -72,7 +72,7 @@ impl Intake {
         Self {
             names: Names::new(node.host.random.u64()),
             logged: Logged::default(),
-            accounts: Traders::new((node.config.ledger == LedgerId::VENUE).then_some(reader)),
+            accounts: Traders::new(reader),
             held_at: node.now(),
             node,
             privileged: Pipeline::new(PRIVILEGED_WAITING_BYTES_MAX, 1),

@@ -207,7 +207,7 @@ impl Pipeline {
         let unsorted_max = (self.capacity / UNSORTED_ONE_IN).saturating_sub(ticket.bytes);
         self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
         if !self.has_room(&ticket, self.capacity) {
-            if !(accounts.exist() && self.has_spare_room(&ticket)) {
+            if !self.has_spare_room(&ticket) {
                 command.call.shed();
                 return false;
             }

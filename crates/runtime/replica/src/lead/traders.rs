@@ -24,8 +24,7 @@ const SENDERS_MAX: usize = 1 << 16;
 type Answers = Vec<(Sender, Option<Trader>)>;
 
 pub struct Traders {
-    /// `None` on a ledger that has no accounts.
-    reader: Option<Reader>,
+    reader: Reader,
     /// Those asked about since `began`, and in the period before.
     recent: HashMap<Sender, Option<Trader>>,
     earlier: HashMap<Sender, Option<Trader>>,
@@ -36,18 +35,13 @@ pub struct Traders {
 }
 
 impl Traders {
-    pub fn new(reader: Option<Reader>) -> Self {
+    pub fn new(reader: Reader) -> Self {
         let (recent, earlier, began, questions, reads) = Default::default();
         Self { reader, recent, earlier, began, questions, reads }
     }
 
     pub fn get(&self, sender: &Sender) -> Option<Trader> {
         *self.recent.get(sender).or_else(|| self.earlier.get(sender))?
-    }
-
-    /// Whether the ledger has accounts.
-    pub fn exist(&self) -> bool {
-        self.reader.is_some()
     }
 
     /// Has the next [`poll`](Self::poll) read the account, even if that was done lately.
@@ -65,8 +59,8 @@ impl Traders {
 
     /// The answers of the next read, if it has finished.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Option<Answers> {
-        if let Some(reader) = self.reader.as_ref().filter(|_| !self.questions.is_empty()) {
-            let (reader, questions) = (reader.clone(), std::mem::take(&mut self.questions));
+        if !self.questions.is_empty() {
+            let (reader, questions) = (self.reader.clone(), std::mem::take(&mut self.questions));
             let read = move |state: Option<&mut (dyn LiveState + 'static)>| {
                 let accounts = Vec::from_iter(
                     questions.iter().map(|(_, signer, account)| account.unwrap_or(*signer)),
@@ -88,6 +82,9 @@ impl Traders {
 fn question(sender: Sender, command: &Command) -> (Sender, Key, Option<Key>) {
     let account = match command.action {
         Action::Trade { account, .. } | Action::DeadMansSwitch { account, .. } => account,
+        Action::Keep { owner: account, .. }
+        | Action::ActFor { account, .. }
+        | Action::FundSubAccount { account, .. } => Some(account),
         _ => None,
     };
     (sender, command.signer, account)
@@ -96,7 +93,7 @@ fn question(sender: Sender, command: &Command) -> (Sender, Key, Option<Key>) {
 impl<T: AsRef<Command>> Identify<T> for Traders {
     /// Also has the next [`poll`](Self::poll) read the account, unless that was done lately.
     fn identify(&mut self, &Ticket { sender, .. }: &Ticket, command: &T) -> Option<Trader> {
-        self.reader.as_ref().filter(|_| !is_of_copies(sender.1))?;
+        (!is_of_copies(sender.1)).then_some(())?;
         *self.recent.entry(sender).or_insert_with(|| {
             self.questions.push(question(sender, command.as_ref()));
             *self.earlier.get(&sender)?
