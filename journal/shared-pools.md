@@ -20,10 +20,11 @@ A call that waits for something else, such as a later state, holds no turn meanw
 | Gateway | Readers of records | `host::turns`, on lease | See below |
 | Replica | Seeds | `host::turns`, on lease | See below |
 | Replica | Held states | One state serves all who wait | [Delay full statements of large states](bugs/stranger-blocks-full-statements.md) |
-| Replica | Exports | Turns on lease | Shut an audit out, from two addresses |
+| Replica | Exports | `host::turns`, on lease, and reserved ahead | [Outlast reservations, if states are large](bugs/stranger-holds-the-turns-at-exporting.md) |
+| Both | Revocations | `host::turns`: by orders at a gateway, and [paced](bugs/stranger-fills-the-room-for-revocations.md) at a leader | See below |
 | Gateway | Queries, outcomes, conflated feeds, searches for a trader, reads of the history | First come, with a queue | Delay others, by its number of connections |
 | Gateway | Relays' connections | One call for each relay, in order | The same |
-| Gateway | Topics, batches of revocations | First come, no queue | Fill them |
+| Gateway | Topics | First come, no queue | Fill them |
 | Gateway | Connections | The last are kept for addresses that have few | [Fill them from many addresses](bugs/strangers-shut-relays-out-of-a-gateway.md) |
 | Gateway | Large answers and requests | The oldest holder is cut off after 5 s | Have others' large answers refused |
 | Both | Waiting commands; a replica's feeds, streams and unsent answers | `host::share`, which assures each connection a little | Hold others to that little |

@@ -6,6 +6,8 @@
 
 **Cause:** A replica replays nothing from before the snapshot that it loaded, though its records go further back.
 
-**Fix:** None yet.
+**Fix:** While the loaded state is young, a replica looks up such a position in its records. If the next block there is young too, it replays from the records.
 
-**Test:** `a_feed_resumes_from_just_before_the_snapshot_that_its_replica_loaded`, which is expected to fail.
+**Cost:** A binary search of the records for each batch of such feeds. A replica that took a peer's snapshot lacks those records, and still gives a snapshot.
+
+**Test:** `a_feed_resumes_from_just_before_the_snapshot_that_its_replica_loaded`.

@@ -13,3 +13,5 @@
 **Test:** `cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders`.
 
 **Still open:** Cancels that need more than that half still queue. With a load average near 190, a rerun lost 22 of 800 cancels, and no switch fired.
+A signer's commands stay in order, so its real cancels cannot pass its void ones, and only execution tells them apart. Any larger share comes out of the orders', for any account that has its own orders shed.
+Expected to fail: `cancels_of_shed_quotes_keep_up_although_they_need_most_of_the_thread`.

@@ -12,4 +12,8 @@
 
 **Test:** `whole_states_that_are_read_for_ever_make_way_for_a_new_one` in `replica`.
 
-**Still open:** Callers wait 5 s, so this is complete only for states of up to 2 MB. A larger one can still be held for a second for each MB, and only callers who come near the end of that are served.
+**Large states:** One of over 2 MB could still be held with empty pages, for a second for each MB. Now only the bytes that are read earn that time: `a_large_state_is_held_only_for_a_reader_that_keeps_pace`.
+
+**Still open:** A stranger who really reads two large states, each at 1 MB a second, outlasts a caller's 5 s. Nothing tells it from two honest readers, since behind a gateway all have one connection.
+Replacing a state sooner would let a stranger end every honest read. A longer wait outlasts the 15 s for which the other ledgers keep their messages, and each further state may cost a copy of all records.
+Expected to fail: `a_large_state_that_a_stranger_really_reads_makes_way_in_time`.
