@@ -8,7 +8,7 @@ use crate::rig::{ASSET, DAY, HOME, keys, leader_of, millis, quiet_trader, send, 
 
 #[test]
 fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
-    simulate(async |rig, _| {
+    simulate(async |rig, traders| {
         let (owner, keeper) = (quiet_trader(), keys("keeper", 1).remove(0));
         let (asset, amount, life) = (ASSET, Amount::whole(10), DAY);
         let terms = KeeperTerms { key: keeper.public(), budget: amount, life, lien_life_max: life };
@@ -16,6 +16,8 @@ fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
         rig.home.execute(&owner, approval).await.unwrap();
         // The flood is then three seconds of work.
         rig.home_machines.iter().for_each(|it| it.set_step_time(millis(1) / 2));
+        // The governor must learn that, or it proposes the flood at once and nothing queues.
+        rig.lock(traders, 500, 1, DAY).await;
         let (lock, leader) = (Action::Lock { asset, amount, life }, leader_of(&rig.home).await);
         let connections = join_all((0..1_000).map(|_| rig.connect_to(HOME, leader))).await;
         for (connection, key) in connections.into_iter().zip(keys("stranger", 1_000)) {
@@ -31,5 +33,8 @@ fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
             rig.home.execute(signer, action).await.unwrap();
             assert!(sent.elapsed() <= millis(100), "{:?}", sent.elapsed());
         }
+        let (sent, lock) = (Instant::now(), Action::Lock { asset, amount, life });
+        rig.home.execute(&keys("unfunded", 1)[0], lock).await.unwrap_err();
+        assert!(sent.elapsed() > millis(200), "the flood had ended: {:?}", sent.elapsed());
     });
 }
