@@ -10,4 +10,4 @@
 
 **Cost:** While commands queue, the leader reads each sender's holdings once a second. No result or format changed.
 
-**Test:** `a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper`, in which a lock took 787 ms before the fix.
+**Test:** `a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper`. On real processes 68 of 69 locks then took 0.03 s at most, and one took 0.29 s, which was not traced.

@@ -19,3 +19,5 @@ which halves the cost of those locks. Every second turn of the backlogs goes to 
 
 **Tests of what is kept.** `proofs_that_arrive_together_are_logged_under_few_certificates`, `a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders`, `a_drain_puts_cuts_off_for_three_seconds_at_most` and
 `the_oldest_backlog_gets_every_second_turn_and_all_share_the_rest`. Moving seizures together changes no result, which the corpus shows.
+
+**At a quarter of the size,** on 32 cores with a load average of over 100, `proof_p99` was 0.93 s in one run at `53230149`.

@@ -9,4 +9,4 @@ One quick follower was then killed. The link stayed stale for 18 to 41 s, and wi
 
 **Fix.** None has been tried: this is open. The third quickest follower's lag could be bounded more loosely while it makes progress, or a follower that is far behind could fetch a snapshot.
 
-**Test.** None yet.
+**Test.** `a_lasting_flood_leaves_one_of_two_such_followers_fit_to_sign`, which is expected to fail.

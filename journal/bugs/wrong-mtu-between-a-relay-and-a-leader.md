@@ -15,3 +15,6 @@ So after three waits in a row in which nobody moved the lane, the relay logs a w
 
 **Tests.** `a_relay_that_gets_no_large_packets_from_a_leader_reads_from_a_follower` and `a_leader_that_gets_no_large_packets_from_the_only_relay_is_replaced`, in the relay crate.
 `a_relay_whose_large_packets_are_lost_deposes_no_leader_that_another_relay_serves` guards the opposite error.
+
+**Since then.** The relay goes through a follower, and the leader stays. On real processes one burst of locks in eight then waited 7 s for its credit. A stall takes a second to tell from a slow leader, and it waits for three.
+Expected to fail: `proofs_land_within_two_seconds_although_the_only_relay_loses_large_packets`.

@@ -4,25 +4,24 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wire::*;
 
-use crate::rig::{ASSET, DAY, HOME, keys, leader_of, millis, quiet_trader, send, simulate};
+use crate::rig::{ASSET, DAY, HOME, STEP, keys, leader_of, millis, quiet_trader, send, simulate};
+use crate::{CANCEL_ALL, trade};
 
 #[test]
 fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
-    simulate(async |rig, traders| {
+    simulate(async |rig, _| {
         let (owner, keeper) = (quiet_trader(), keys("keeper", 1).remove(0));
         let (asset, amount, life) = (ASSET, Amount::whole(10), DAY);
         let terms = KeeperTerms { key: keeper.public(), budget: amount, life, lien_life_max: life };
         let approval = Action::ApproveKeeper { asset, terms: Some(terms) };
         rig.home.execute(&owner, approval).await.unwrap();
-        // The flood is then three seconds of work.
-        rig.home_machines.iter().for_each(|it| it.set_step_time(millis(1) / 2));
-        // The governor must learn that, or it proposes the flood at once and nothing queues.
-        rig.lock(traders, 500, 1, DAY).await;
+        // The flood is then two seconds of work.
+        rig.home_machines.iter().for_each(|it| it.set_step_time(2 * STEP));
         let (lock, leader) = (Action::Lock { asset, amount, life }, leader_of(&rig.home).await);
         let connections = join_all((0..1_000).map(|_| rig.connect_to(HOME, leader))).await;
         for (connection, key) in connections.into_iter().zip(keys("stranger", 1_000)) {
-            let locks = join_all((0..6).map(|_| rig.home.sign(&key, lock.clone()))).await;
-            send(connection, locks.into_iter().map(Result::unwrap).collect(), millis(200));
+            let flood = join_all((0..10).map(|_| rig.home.sign(&key, trade(10, CANCEL_ALL)))).await;
+            send(connection, flood.into_iter().map(Result::unwrap).collect(), millis(50));
         }
         sleep(millis(700)).await;
         let upkeep = Upkeep::Lock { asset, amount, life };
