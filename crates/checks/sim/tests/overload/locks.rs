@@ -4,7 +4,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wire::*;
 
-use crate::rig::{ASSET, DAY, HOME, STEP, keys, leader_of, millis, quiet_trader, send, simulate};
+use crate::rig::{ASSET, DAY, HOME, STEP, keys, millis, quiet_trader, send, simulate};
 use crate::{CANCEL_ALL, trade};
 
 #[test]
@@ -15,15 +15,14 @@ fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
         let terms = KeeperTerms { key: keeper.public(), budget: amount, life, lien_life_max: life };
         let approval = Action::ApproveKeeper { asset, terms: Some(terms) };
         rig.home.execute(&owner, approval).await.unwrap();
-        // The flood is then two seconds of work.
+        // The flood is then 0.8 s of work.
         rig.home_machines.iter().for_each(|it| it.set_step_time(2 * STEP));
-        let (lock, leader) = (Action::Lock { asset, amount, life }, leader_of(&rig.home).await);
-        let connections = join_all((0..1_000).map(|_| rig.connect_to(HOME, leader))).await;
-        for (connection, key) in connections.into_iter().zip(keys("stranger", 1_000)) {
-            let flood = join_all((0..10).map(|_| rig.home.sign(&key, trade(10, CANCEL_ALL)))).await;
-            send(connection, flood.into_iter().map(Result::unwrap).collect(), millis(50));
-        }
-        sleep(millis(700)).await;
+        // All share one connection, as they do behind a gateway.
+        let (lock, strangers) = (Action::Lock { asset, amount, life }, keys("stranger", 40_000));
+        let flood = join_all(strangers.iter().map(|key| rig.home.sign(key, lock.clone()))).await;
+        let flood = flood.into_iter().map(Result::unwrap).collect();
+        send(rig.home.connection().await, flood, millis(0));
+        sleep(millis(200)).await;
         let upkeep = Upkeep::Lock { asset, amount, life };
         let keep = Action::Keep { owner: owner.public(), upkeep };
         let own = std::iter::repeat_n((&owner, lock), 4);

@@ -165,7 +165,7 @@ impl Rig {
     }
 }
 
-pub async fn leader_of(ledger: &client::Ledger) -> usize {
+async fn leader_of(ledger: &client::Ledger) -> usize {
     let mut statuses = ledger.statuses(millis(1_000)).await.into_iter();
     statuses.position(|it| it.unwrap().role == Role::Leader).unwrap()
 }
