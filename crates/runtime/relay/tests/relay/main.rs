@@ -432,3 +432,35 @@ async fn carrying_once_says_that_it_delivered_though_it_saw_nothing_committed() 
     assert_eq!(to_venue.unwrap().messages, 0, "{trip:?}");
     assert!(trip.outcome.is_err() && trip.has_delivered, "{trip:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_large_packets_miss_the_leader_goes_through_a_follower() {
+    let ledgers = Ledgers::start().await;
+    ledgers.client.venue().overview().await.unwrap();
+    let host = ledgers.narrow_host(LedgerId::VENUE).await;
+    let client = client::Client::new(host, ledgers.client.deployment().clone());
+    let term = ledgers.leader(LedgerId::VENUE).await.term;
+    let order = wire::Revocation::of(wire::Stamp(0), wire::Hash([0; 32]));
+    let send_large = async || {
+        let action = wire::Action::Revoke { orders: vec![order; wire::REVOCATIONS_MAX] };
+        let signed = client.venue().sign(&wire::SecretKey::from_phrase("maker"), action).await?;
+        client.venue().submit(signed).await
+    };
+    _ = tokio::time::timeout(16_000 * MS, send_large()).await;
+    for _ in 0..3 {
+        let receipt = tokio::time::timeout(1_000 * MS, send_large()).await;
+        receipt.expect("it stayed on the narrow path").unwrap();
+        sleep(20_000 * MS).await;
+    }
+    assert_eq!(ledgers.leader(LedgerId::VENUE).await.term, term);
+}
+
+/// An open bug: `journal/bugs/wrong-mtu-between-a-relay-and-a-leader.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the proofs took"]
+async fn proofs_land_within_two_seconds_although_the_only_relay_loses_large_packets() {
+    let (ledgers, began) = (backlog_for_the_venue().await, Instant::now());
+    ledgers.narrow_relay(LedgerId::VENUE).await;
+    ledgers.wait_for(Flow::ToVenue, 5_000).await;
+    assert!(began.elapsed() < 2_000 * MS, "the proofs took {:?}", began.elapsed());
+}
