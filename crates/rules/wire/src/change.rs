@@ -57,7 +57,7 @@ changes! {
         OnlySignersRevoke,
         /// Revoking an agent cancels the orders that it placed or amended.
         AgentsTakeTheirOrders,
-        /// A move gives its target the units that it names, once, and touches no others.
+        /// A release or a move takes no later top-up, and a move whose lien ends is refused.
         MovesArrive,
 
         // Seizures.
