@@ -13,6 +13,8 @@ Money:
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
 - A provisional seizure's correction may land late with under a window of lag.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
+- Three power cuts about 7 s apart fired dead-man's switches that had hours left.
+- A lapse whose close waits for a spared maker is sealed that much later, which comes off its window: 4 s, or up to 34 s if a ledger keeps changing leaders.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
 - A trader could time a lapse to a dead feed, and so cap its loss. `backing` may offset provisional cash against an unrelated overdue seizure.
@@ -41,7 +43,7 @@ Replicas:
 Clients and tools:
 
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
-- A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
+- A Rust client of the replicas forgets a command whose call has ended, so a late copy could run after a later command. `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
 - Sealing a converted history once ran out of the documented fifth of spare disk. That figure left out the scratch file that sorts a segment, whose size has not been measured.
 
@@ -51,7 +53,8 @@ Clients and tools:
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
 - The audit cannot be sure that a link which was dark before an election is awaited, so it allows either.
 - No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.
-- The tests of TypeScript and the page repeat any order that gets `no_liquidity`, so they would miss a book that is wrongly empty now and then.
+- The page's tests repeat a command that missed its deadline. Python's other than CCXT's, and the command line's, repeat stale refusals.
+- Neither the audit nor the money search checks that a release leaves later top-ups.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
 

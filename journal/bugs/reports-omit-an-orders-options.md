@@ -8,6 +8,6 @@
 
 **Fix:** A report has `options` and `entry`. They are stored behind a flag, so older reports read as before.
 
-**Cost:** About 100 bytes for each report in memory. 0.3.0 cannot read a report that has them.
+**Cost:** 0.3.0 cannot read a report with options. An independent test of this fix found that a gateway could then not go back, so they are kept only from version 5.
 
-**Test:** `a_report_keeps_an_orders_options_and_a_legs_entry`.
+**Test:** `a_report_keeps_an_orders_options_and_a_legs_entry_once_0_3_0_cannot_return`.

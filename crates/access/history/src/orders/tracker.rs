@@ -98,7 +98,8 @@ impl<'a> Tracker<'a> {
                     // No command places a bracket's leg, so its first event is its placing.
                     if let Some((_, entry)) = leg.take().filter(|(id, _)| *id == order.id) {
                         let report = OrderReport::new(order, block, stamp);
-                        self.follow(account, OrderReport { entry: Some(entry), ..report });
+                        let entry = keeps_options(record).then_some(entry);
+                        self.follow(account, OrderReport { entry, ..report });
                     } else if self.touch(account, order.id).is_none() {
                         self.adopt(account, order, &mut strays);
                     }
@@ -187,13 +188,20 @@ impl<'a> Tracker<'a> {
     }
 }
 
+/// 0.3.0 cannot read a report with options, and a gateway may go back to it until version 5.
+fn keeps_options(record: &Record) -> bool {
+    record.block.version >= Version::V5
+}
+
 /// The orders that a block accepted: whose each is, as it was sent, and how much of it was left open.
 fn placements(record: &Record) -> impl Iterator<Item = (Key, OrderReport, Size)> {
     instructions(record).filter_map(|(account, instruction, result)| {
         let InstructionResult::Placed { order: id, open, .. } = *result else { return None };
         let (order, options) = match *instruction {
             Instruction::Place { order } => (order, None),
-            Instruction::PlaceWith { order, options } => (order, Some(options)),
+            Instruction::PlaceWith { order, options } => {
+                (order, keeps_options(record).then_some(options))
+            }
             _ => return None,
         };
         let report = OrderReport::new(OpenOrder { id, order }, record.number, record.block.stamp);

@@ -418,14 +418,27 @@ fn a_restore_takes_back_an_amendment() {
 }
 
 #[test]
-fn a_report_keeps_an_orders_options_and_a_legs_entry() {
-    let (folder, mut writer) = open();
-    let [entry, leg] = [5, 6].map(|id| TestOrder::new(ADA, id, 10));
+fn a_report_keeps_an_orders_options_and_a_legs_entry_once_0_3_0_cannot_return() {
     let bracket =
         Bracket { take_profit: None, stop_loss: Some(Price::whole(90)), slippage: Rate::ONE };
     let options =
         OrderOptions { bracket: Some(bracket), group: Some(GroupId(3)), ..Default::default() };
+    assert_eq!(
+        stored_options(options, Version::V5),
+        [(Some(options), None), (None, Some(OrderId(5)))]
+    );
+    assert_eq!(stored_options(options, Version::V4), [(None, None); 2]);
+}
+
+/// What a history keeps of an entry's `options`, and of its leg.
+fn stored_options(
+    options: OrderOptions,
+    version: Version,
+) -> [(Option<OrderOptions>, Option<OrderId>); 2] {
+    let (folder, mut writer) = open();
+    let [entry, leg] = [5, 6].map(|id| TestOrder::new(ADA, id, 10));
     let (ledger, mut record) = entry.takes(10).and(leg.left(10, OrderChange::Opened)).in_block(1);
+    record.block.version = version;
     let Action::Trade { instructions, .. } = &mut record.block.commands[0].command.action else {
         unreachable!()
     };
@@ -438,8 +451,5 @@ fn a_report_keeps_an_orders_options_and_a_legs_entry() {
     drop(writer);
     let writer = Writer::open(folder.path(), &deployment(1)).unwrap();
     let reports = [5, 6].map(|id| writer.history().order(ADA, by_id(id)).unwrap().unwrap());
-    assert_eq!(
-        reports.map(|it| (it.options, it.entry)),
-        [(Some(options), None), (None, Some(OrderId(5)))]
-    );
+    reports.map(|it| (it.options, it.entry))
 }
