@@ -13,7 +13,7 @@ use wire::{Branch, Change, Version, with_forced};
 
 type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
 
-/// Single branches are forced only on the cases that are kept anyway, or are this short.
+/// Single branches are forced only on those histories of the money search that are kept, or this short.
 const BYTES_TRIED_MAX: u64 = 100_000;
 
 /// Shortest first.
@@ -82,7 +82,9 @@ fn main() -> io::Result<ExitCode> {
             fs::copy(path, name(change))?;
             is_kept = true;
         }
-        let is_tried = is_kept || fs::metadata(path)?.len() <= BYTES_TRIED_MAX;
+        // The search's threads have no names.
+        let is_of_search = path.file_stem().is_some_and(|name| name == "thread");
+        let is_tried = is_kept || !is_of_search || fs::metadata(path)?.len() <= BYTES_TRIED_MAX;
         let tries = if is_tried { &reached - &noticed } else { BTreeSet::new() };
         unnoticed.extend(reached);
         for branch in tries.into_iter().filter(|&branch| notices(&case, move |it| it == branch)) {

@@ -115,6 +115,10 @@ impl Doubts {
         self.declared.values().any(|(doubt, _)| *doubt == Doubt::Old)
     }
 
+    pub fn any_is_suspect_or_old(&self) -> bool {
+        self.declared.values().any(|(doubt, _)| *doubt != Doubt::Halted)
+    }
+
     pub fn final_price(&self, priced: Priced) -> Option<Price> {
         let Priced::Market { market } = priced else { return None };
         self.final_prices.get(&market).copied()

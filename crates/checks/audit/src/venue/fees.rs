@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
+use super::account::Book;
 use super::trading::is_off_book;
 use crate::Map;
 use crate::report::{Findings, require};
@@ -108,6 +109,7 @@ impl Venue {
         account: Key,
         fill: &Fill,
         is_taker: bool,
+        earlier: &[Event],
         out: &mut Findings,
     ) {
         // Whoever takes a position off the book for a lapse receives its fee.
@@ -121,6 +123,8 @@ impl Venue {
         let [least, most] = rates.map_or([ZERO; 2], |[low, high]| {
             [notional.times(low).max(floor), notional.times(high).max(floor) + Wide(1)]
         });
+        let is_cut = !is_taker && wide(fee) > most && self.taker_may_not_pay(fill, earlier);
+        let most = if is_cut { most.max(ZERO) } else { most };
         require!(
             out,
             wide(fee) >= floor,
@@ -155,6 +159,19 @@ impl Venue {
                 self.fees.count(it, fill.market, notional, self.version < Version::V4)
             });
         }
+    }
+
+    /// From version 5, a maker's rebate is cut if the fee has left its taker insolvent.
+    fn taker_may_not_pay(&self, fill: &Fill, earlier: &[Event]) -> bool {
+        let is_insolvent = |book: &Book| {
+            self.world.now().solvency(book).0 < book.rounding() || book.is_uncertain()
+        };
+        self.version.has(Change::RebatesArePaidFor)
+            && self.block.last_taker.is_some_and(|taker| {
+                is_insolvent(self.book(taker))
+                    || self.solvency(taker).0 < ZERO
+                    || self.passes_by_itself(taker, fill.market, earlier, is_insolvent)
+            })
     }
 
     /// The lowest and the highest rate for one side of a fill, unless it is free.

@@ -174,7 +174,7 @@ impl Venue {
                 }
             }
         }
-        self.check_fee(account, fill, is_taker, out);
+        self.check_fee(account, fill, is_taker, earlier, out);
         self.check_options_of_fill(account, fill, out);
         let is_chosen = fill.kind == FillKind::Order || self.is_v4() && fill.order.is_some();
         if is_chosen && account != Key::FUND && reduces(fill) {

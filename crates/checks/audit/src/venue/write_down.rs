@@ -5,14 +5,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
-use super::account::Book;
+use super::account::{Book, Holding};
 use super::margin::Scene;
 use crate::Map;
 use crate::report::{Findings, require};
-use crate::wide::{Wide, ZERO, wide};
+use crate::wide::{ONE, Wide, ZERO, wide};
 
 /// The least time between two write-downs.
 const SPACING: Span = Span::seconds(60);
+/// From version 5, one that is due waits this much longer while much is at stake at marks in doubt.
+const MARK_WAIT: Span = Span::seconds(80);
 /// A deficit is written down once it is over one part in this many of what the venue holds.
 const THRESHOLD: Wide = Wide(100);
 /// Valuing the fund takes a look at every account, so a missed write-down is sought this seldom.
@@ -42,6 +44,9 @@ pub struct WriteDowns {
     /// Whether the audit saw it begin.
     #[borsh(skip)]
     was_seen: bool,
+    /// The last look at which the fund surely had no deficit.
+    #[borsh(skip)]
+    sound_at: Option<Stamp>,
 }
 
 impl WriteDowns {
@@ -84,6 +89,10 @@ impl Venue {
         let began = self.sweep.write_down_began;
         let is_own_pause = began.is_some() || self.sweep.pause == Some(Pause::WriteDown);
         let began = began.unwrap_or(now);
+        // In such a pause, a doubt may be younger than the write-down.
+        if !is_own_pause {
+            self.require_wait_for_marks(fund.held + fund.rounding, out);
+        }
         let spaced =
             self.write_downs.last.replace(began).is_none_or(|last| began.since(last) >= SPACING)
                 || takes_proceeds && took_all_gains && is_own_pause;
@@ -98,6 +107,28 @@ impl Venue {
         self.require_all_repaid(out);
         self.write_downs.taking = Some((wide(loss), wide(gains)));
         self.write_downs.looks_in_deficit = 0;
+    }
+
+    fn require_wait_for_marks(&self, held: Wide, out: &mut Findings) {
+        let at_stake = |it: &Holding| {
+            let mark = wide(self.world.scene.mark(it.market));
+            let range = match self.doubts.of(Priced::Market { market: it.market }) {
+                Some(Doubt::Suspect { reported }) => (wide(reported) - mark).abs(),
+                Some(Doubt::Old) => mark + mark,
+                Some(Doubt::Halted) | None => ZERO,
+            };
+            wide(it.size).max(ZERO) * range / ONE
+        };
+        let at_stake: Wide = self.accounts.values().flat_map(Book::positions).map(at_stake).sum();
+        let must_wait =
+            at_stake > held / THRESHOLD + ONE && self.version.has(Change::LossesAwaitPrices);
+        let due = self.write_downs.last.map(|it| it.after(SPACING)).max(self.write_downs.sound_at);
+        require!(
+            out,
+            !must_wait || due.is_none_or(|due| self.now.stamp >= due.after(MARK_WAIT)),
+            WrongWriteDown,
+            "it did not wait for marks in doubt, with ${at_stake} at stake"
+        );
     }
 
     /// The least and the most that an account may have lost at marks in doubt. From version 5, a
@@ -196,15 +227,16 @@ impl Venue {
         } else if self.now.stamp >= self.write_downs.next_look {
             self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);
             let fund = self.value_fund(|_| true);
+            if fund.value >= ZERO {
+                self.write_downs.sound_at = Some(self.now.stamp);
+            }
             let is_due = (-fund.value - self.uncharged() - fund.rounding) * THRESHOLD
-                > fund.held + crate::wide::ONE
+                > fund.held + ONE
                 && fund.gains > fund.rounding
                 && !self.may_have_shortfalls();
-            let looks_max = if self.has_any_doubt() && self.version.has(Change::LossesAwaitPrices) {
-                LOOKS_IN_DOUBT_MAX
-            } else {
-                LOOKS_MAX
-            };
+            let may_wait =
+                self.doubts.any_is_suspect_or_old() && self.version.has(Change::LossesAwaitPrices);
+            let looks_max = if may_wait { LOOKS_IN_DOUBT_MAX } else { LOOKS_MAX };
             let looks = &mut self.write_downs.looks_in_deficit;
             let is_missed = is_due && *looks + 1 >= looks_max;
             *looks = if is_due && !is_missed { *looks + 1 } else { 0 };

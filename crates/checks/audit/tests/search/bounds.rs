@@ -604,10 +604,11 @@ impl Bounds {
         let is_large = -surplus - uncharged.sum::<f64>() > books.pooled() / 100.0 + rounding;
         let wrote_down = change.has(|it| matches!(it, Event::WriteDown { .. }));
         // An old price may wait 80 s for another, and a write-down as long again for a mark in doubt.
-        let may_wait = [change.before, books]
-            .iter()
-            .flat_map(|it| &it.listings.markets)
-            .any(|it| matches!(it.doubt, Some(Doubt::Suspect { .. } | Doubt::Old)));
+        let may_wait = [change.before, books].iter().any(|books| {
+            let positions = books.accounts.values().flat_map(|it| &it.positions);
+            let mut doubts = positions.map(|it| books.listings.markets[it.market.index()].doubt);
+            doubts.any(|it| matches!(it, Some(Doubt::Suspect { .. } | Doubt::Old)))
+        });
         let wait = Span::seconds(if may_wait { 160 } else { 0 });
         if is_paused || wrote_down || !self.graces.is_empty() || !(has_gains && is_large) {
             self.sound_at = self.now;

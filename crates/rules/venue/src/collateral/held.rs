@@ -28,6 +28,7 @@ use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::provisional::{Provisional, Sale};
 use crate::state::seal::Seal;
+use crate::state::totals::AssetTotals;
 
 /// Valuing an account reads at most this many unconfirmed seizures of an asset. Provisional cash
 /// from any others may be deducted twice until they are confirmed.
@@ -178,7 +179,7 @@ impl Custody<'_> {
             self.shared.repair_price(it).is_some() || !self.shared.has(Change::RepairKeepsValues)
         });
         for asset in Vec::from_iter(assets.map(|it| it.terms.id)) {
-            for held in Vec::from_iter(self.treasury[asset].held.pooled()) {
+            while let Some(held) = self.treasury[asset].next_to_settle(self.shared) {
                 self.settle_held(context, held);
             }
         }
@@ -214,16 +215,23 @@ impl Custody<'_> {
     }
 }
 
+impl AssetTotals {
+    /// A seizure in the pool waits while its owner has a hold in flight, since its units must cover
+    /// that hold's share if the result is late.
+    fn next_to_settle(&self, shared: &Shared) -> Option<HeldSeizure> {
+        match shared.has(Change::UnsureCashIsHeld) {
+            true => self.held.oldest_ready(),
+            false => self.held.pooled().next(),
+        }
+    }
+}
+
 impl Treasury {
-    /// A seizure in a pool whose price is known again. It waits while its owner has a hold in flight,
-    /// since its units must cover that hold's share if the result is late.
+    /// A seizure in a pool whose price is known again.
     fn next_to_settle(&self, shared: &Shared) -> Option<HeldSeizure> {
         let mut assets = (self.listed(shared))
             .filter(|(asset, it)| it.held.has_pooled() && !asset.pricing.in_doubt());
-        assets.find_map(|(_, it)| match shared.has(Change::UnsureCashIsHeld) {
-            true => it.held.oldest_ready(),
-            false => it.held.pooled().next(),
-        })
+        assets.find_map(|(_, it)| it.next_to_settle(shared))
     }
 
     /// What settling an asset's seizures at the price in force would give the fund.

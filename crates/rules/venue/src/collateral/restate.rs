@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledger::{Context, Rules, count_between};
 use wire::{
     Amount, AssetId, CashReason, Change, ClaimChange, Difference, Event, Height, Key, LedgerId,
-    LienId, Message, PayoutId, Seizure, Statement, Usd,
+    LienId, Message, PayoutId, Seizure, SeizureReason, Statement, Usd,
 };
 
 use super::comparison::{Comparison, Cut};
@@ -54,7 +54,8 @@ impl Venue {
     }
 
     /// A restored venue may have forgotten the results of seizures that are in flight in its backup. Those
-    /// that the stated totals show to have run keep the value that they were made at.
+    /// that the stated totals show to have run keep the value that they were made at. A hold that can no
+    /// longer run is late at once if the ledger has paid its owner more, since that may be a return.
     fn confirm_stated_seizures(
         &mut self,
         context: &mut Context,
@@ -76,6 +77,13 @@ impl Venue {
                     unexplained -= amount.wide();
                     self.custody().settle_seizure(context, ledger, id, true);
                 }
+            }
+            let left = Vec::from_iter(self.traders.claims.seizures_of(owner, own.asset, ..));
+            if let [(_, Seizure { id, lien, reason: SeizureReason::Held, .. })] = left[..]
+                && !stated.liens.contains_key(&lien.serial)
+                && count_between(own.paid, theirs.paid) > 0
+            {
+                self.custody().settle_seizure(context, ledger, id, false);
             }
         }
         self.do_chores();

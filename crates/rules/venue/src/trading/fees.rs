@@ -1,7 +1,7 @@
 //! What each side of a fill on the book pays. A maker's rebate comes out of the taker's fee, so no
 //! fill costs the fund anything, and two accounts gain nothing by trading with each other.
 
-use wire::{FeeTier, FillKind, Market, Price, Rate, Size, Usd, Volume};
+use wire::{Change, FeeTier, FillKind, Market, Price, Rate, Size, Usd, Volume};
 
 use super::matcher::Matcher;
 use super::matching::Taker;
@@ -69,6 +69,21 @@ impl Matcher<'_> {
             ),
             _ => Usd::ZERO,
         };
-        (taker_fee, maker_fee.max(-taker_fee))
+        // Any other fill needs margin for its fee, or is charged only what its account has.
+        let may_not_pay = maker_fee < Usd::ZERO
+            && kind == FillKind::Order
+            && self.net(id).reducible(side) > Size::ZERO
+            && self.shared.has(Change::RebatesArePaidFor);
+        let payable = match may_not_pay {
+            true => self.solvency_after(id, side.signed(size), price).clamp(Usd::ZERO, taker_fee),
+            false => taker_fee,
+        };
+        (taker_fee, maker_fee.max(-payable))
+    }
+
+    /// What an account has left for the fee on a trade of a signed `size`.
+    fn solvency_after(&self, id: AccountId, size: Size, price: Price) -> Usd {
+        self.standing(id).accepted_solvency() + value_floor(size, self.market.mark())
+            - value_floor(size, price)
     }
 }

@@ -145,6 +145,44 @@ fn a_repair_settles_held_units_only_at_a_sure_price_and_also_after_a_rise() {
     }
 }
 
+/// A deeper fall was reported, and the hold of Ann's last 1,000 units has missed her lien's expiry.
+/// The accepted price needs all that the first hold took, but for `spare` units.
+fn with_a_late_further_hold(spare: i64) -> World {
+    let mut world = with_held_units(Version::CURRENT);
+    world.salt_price = Price(40_000);
+    world.pass(Span::seconds(1));
+    world.carry_to_home();
+    world.carry_to_venue();
+    world.pass(Span::seconds(1));
+    assert_eq!(world.account(ANN).held[0].amount, salt(8_600));
+    (0..40).for_each(|_| world.pass(Span::seconds(60)));
+    world.salt_price = Price(400_000_000 / (8_000 - spare));
+    let (of, price) = (Priced::Asset { asset: SALT }, world.salt_price);
+    world.operate_venue(Operation::ConfirmPrice { of, price }).unwrap();
+    world.pass(Span::seconds(2));
+    world
+}
+
+#[test]
+fn a_repair_keeps_held_units_until_a_further_hold_has_its_result() {
+    for (spare, is_restored) in [(0, false), (3_000, false), (0, true), (3_000, true)] {
+        let mut world = with_a_late_further_hold(spare);
+        let (backup, mut undisturbed) = (world.clone(), world.clone());
+        (0..3).for_each(|_| undisturbed.relay());
+        if is_restored {
+            world = undisturbed.clone();
+            world.restore_venue(&backup);
+        } else {
+            world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+        }
+        world.repair(NO_LIMIT);
+        (0..3).for_each(|_| world.relay());
+        let owned = |it: &World| (it.free(ANN), it.cash(ANN));
+        assert_eq!(owned(&world), owned(&undisturbed), "{spare} spare, restored: {is_restored}");
+        world.assert_sound();
+    }
+}
+
 #[test]
 #[should_panic = "the held units were bought"]
 fn a_return_from_before_version_5_that_its_ledger_never_got_is_sent_again() {

@@ -107,7 +107,6 @@ fn an_unsound_or_overtaken_schedule_is_refused() {
 }
 
 #[test]
-#[should_panic = "the fund paid the rebate"]
 fn a_rebate_is_at_most_what_the_taker_can_pay() {
     let mut desk = desk_with(&["10000:0.0005:-0.0003"]);
     desk.lock('X', ETH, "0.8");
@@ -119,5 +118,5 @@ fn a_rebate_is_at_most_what_the_taker_can_pay() {
     let before = desk.risk().fund_value;
     desk.place('B', limit(Buy, "100", "84.46")).unwrap();
     desk.place('X', market_order(Sell, "100")).unwrap();
-    assert!(desk.risk().fund_value >= before, "the fund paid the rebate");
+    assert_eq!((desk.position('X'), desk.risk().fund_value), (n("0"), before));
 }

@@ -231,6 +231,16 @@ fn hedge_after_an_outage(sol: &str) -> Desk {
     desk
 }
 
+/// A known issue: only the operators can accept so far a jump, and the other price waits just 80 s.
+#[test]
+#[should_panic = "a leg was closed"]
+fn a_price_that_stays_suspect_closes_no_leg_of_a_hedge() {
+    let mut desk = hedge_after_an_outage("9");
+    assert_eq!(desk.account('A').positions.len(), 2);
+    desk.wait(minutes(2));
+    assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+}
+
 #[test]
 fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
     for second_outage in [PACE, Span::seconds(5)] {

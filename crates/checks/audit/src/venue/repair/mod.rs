@@ -161,25 +161,33 @@ impl Venue {
     }
 
     /// From version 5, an owner's seizures in flight are confirmed, oldest first, by as many units as the
-    /// statement has seized from it beyond the venue's count.
+    /// statement has seized from it beyond the venue's count. If only a hold is left, on a lien that has
+    /// ended, and the statement has paid the owner more, that hold is late.
     pub(super) fn expect_stated_results(&mut self, ledger: LedgerId) {
         let counts = !self.repairs.uncounted.contains(&ledger)
             && self.version.has(Change::RepairKeepsValues);
         let Some(stated) = self.repairs.statements.get(&ledger).filter(|_| counts) else { return };
-        for Totals { owner, asset, seized, .. } in stated.totals.iter() {
+        for Totals { owner, asset, seized, paid } in stated.totals.iter() {
             let all = self.book(owner).seizures.iter().map(|(it, _)| *it);
             let mut own =
                 Vec::from_iter(all.filter(|it| (it.lien.ledger, it.asset) == (ledger, asset)));
             let results = &mut self.block.results;
             own.sort_by_key(|it| (!results.contains_key(&it.id), it.id));
             let mut left = excess(self.repairs.totals.get(owner, asset).seized, seized);
-            for Seizure { id, amount, .. } in own {
+            for &Seizure { id, amount, .. } in &own {
                 if wide(amount) <= left {
                     results.entry(id).or_insert(super::Verdict { executed: true, counts });
                 }
                 if results.get(&id).is_some_and(|it| it.executed && it.counts) {
                     left -= wide(amount);
                 }
+            }
+            own.retain(|it| !results.contains_key(&it.id));
+            if let [Seizure { id, lien, reason: SeizureReason::Held, .. }] = own[..]
+                && !stated.liens.contains_key(&lien)
+                && excess(self.repairs.totals.get(owner, asset).paid, paid) > ZERO
+            {
+                results.insert(id, super::Verdict { executed: false, counts: false });
             }
         }
     }
