@@ -26,6 +26,7 @@ mod liquidation;
 mod margin;
 mod matching;
 mod old_prices;
+mod omissions;
 mod order_options;
 mod orders;
 mod outlook;
@@ -74,6 +75,7 @@ use self::links::Interruptions;
 use self::liquidation::Takeovers;
 use self::margin::World;
 use self::old_prices::OldPrices;
+use self::omissions::Omissions;
 use self::order_options::Options;
 use self::orders::Orders;
 use self::patrol::Patrol;
@@ -160,6 +162,8 @@ pub struct Venue {
     preferences: Map<Key, Preferences>,
     #[borsh(skip)]
     patrol: Patrol,
+    #[borsh(skip)]
+    omissions: Omissions,
     #[borsh(skip)]
     block: Open,
 }
@@ -291,6 +295,7 @@ impl Venue {
             held: HeldSeizures::default(),
             preferences: Map::default(),
             patrol: Patrol::default(),
+            omissions: Omissions::default(),
             block: Open::default(),
         }
     }
@@ -329,7 +334,7 @@ impl Venue {
         if self.sweep.pause.is_none() {
             self.end_sweep(out);
         }
-        self.patrol(passed, block.clocks_may_disagree, out);
+        self.patrol(all, passed, block.clocks_may_disagree, out);
         self.look_for_debtors(block.record);
         self.forget_answered_requests(block);
         self.close(out)
@@ -492,7 +497,10 @@ impl Venue {
                 self.check_breach(account, out)
             }
             Event::Preferred { account, preference } => self.prefer(account, preference, out),
-            Event::MarginCall { account, level, .. } => self.check_margin_call(account, level, out),
+            Event::MarginCall { account, level, .. } => {
+                self.check_margin_call(account, level, out);
+                self.note_margin_call(account)
+            }
             Event::Payout { account, ref payout } => self.pay_out(account, payout, out),
             _ => {}
         }

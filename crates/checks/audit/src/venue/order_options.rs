@@ -66,6 +66,20 @@ fn is_stop(trigger: Option<Trigger>) -> bool {
 }
 
 impl Options {
+    /// Adds the trailing stops that this block's commands placed, and drops those that they amended.
+    pub fn follow_trailing(&self, stops: &mut BTreeSet<OrderId>) {
+        let trails =
+            |id: &&OrderId| self.asked.get(*id).is_some_and(|it| it.options.trail.is_some());
+        stops.extend(self.placed.iter().filter(trails));
+        self.amended.iter().for_each(|id| _ = stops.remove(id));
+    }
+
+    /// An order's trail, unless it may have ended with its group or has expired.
+    pub fn live_trail(&self, id: OrderId, now: Stamp) -> Option<Rate> {
+        let OrderOptions { trail, group, expires_at, .. } = self.asked.get(&id)?.options;
+        trail.filter(|_| group.is_none() && expires_at.is_none_or(|at| at > now))
+    }
+
     /// Takes an instruction, unless it was refused.
     pub fn expect(
         &mut self,

@@ -74,13 +74,20 @@ impl Patrol {
 
 impl Venue {
     /// Ends a block that came `passed` after the last.
-    pub(super) fn patrol(&mut self, passed: Span, clocks_may_disagree: bool, out: &mut Findings) {
+    pub(super) fn patrol(
+        &mut self,
+        events: &[Event],
+        passed: Span,
+        clocks_may_disagree: bool,
+        out: &mut Findings,
+    ) {
         let idle = std::mem::take(&mut self.patrol.steps) < BUSY_STEPS
             && self.block.has_room
             && self.sweep.pause.is_none()
             && !self.awaits_a_link(Lean::Maybe);
         let blocks_max = IDLE_BLOCKS_MAX + self.accounts.len() as u64 / ACCOUNTS_SEARCHED;
         self.seal(idle && !clocks_may_disagree, blocks_max);
+        self.look_for_omissions(events, passed, idle && !clocks_may_disagree, blocks_max, out);
         let mut suspects = std::mem::take(&mut self.patrol.suspects);
         suspects.retain_mut(|it| {
             let changed = self.book(it.account).changed_in > it.since;

@@ -44,7 +44,11 @@ pub struct WriteDowns {
     /// Whether the audit saw it begin.
     #[borsh(skip)]
     was_seen: bool,
-    /// The last look at which the fund surely had no deficit.
+    /// The last look, if the fund had no deficit then.
+    #[borsh(skip)]
+    sound_look: Option<Stamp>,
+    /// The last such look that the next bore out. One alone proves nothing, since the venue decides
+    /// before a block's commands, and a look comes after them.
     #[borsh(skip)]
     sound_at: Option<Stamp>,
 }
@@ -227,9 +231,9 @@ impl Venue {
         } else if self.now.stamp >= self.write_downs.next_look {
             self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);
             let fund = self.value_fund(|_| true);
-            if fund.value >= ZERO {
-                self.write_downs.sound_at = Some(self.now.stamp);
-            }
+            let WriteDowns { sound_look, sound_at, .. } = &mut self.write_downs;
+            let look = (fund.value >= ZERO).then_some(self.now.stamp);
+            *sound_at = look.and(std::mem::replace(sound_look, look)).or(*sound_at);
             let is_due = (-fund.value - self.uncharged() - fund.rounding) * THRESHOLD
                 > fund.held + ONE
                 && fund.gains > fund.rounding

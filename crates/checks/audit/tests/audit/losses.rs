@@ -249,3 +249,49 @@ fn an_account_that_lost_its_kept_margin_and_left_returns_as_any_winner() {
     assert!(world.tape.events(VENUE).any(|it| gave(it)));
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn a_write_down_does_not_wait_for_a_suspect_mark() {
+    is_caught(Version::V4, Check::WrongWriteDown, "at stake", |world| {
+        fill_the_pool(world);
+        ["one", "other"].iter().for_each(|it| _ = world.lock(&trader(it), DOLLARS, 50_000, HOUR));
+        world.pass(650);
+        world.trade(&trader("one"), &trader("other"), 10);
+        world.marks[0] = Price::whole(300);
+        world.pass(2);
+        world.coin_price = Price::whole(6);
+        world.pass(5);
+    });
+}
+
+#[test]
+fn a_rebate_may_be_cut_to_what_its_taker_can_pay() {
+    let mut world = World::found(HOUR);
+    world.lock(&trader("short"), DOLLARS, 1_000_000, HOUR);
+    buy_on(&mut world, COINS, 200, HOUR);
+    let tiers = vec!["0:0.0005:-0.0003".parse().unwrap()];
+    world.operate(VENUE, Operation::SetFeeTiers { tiers }).unwrap();
+    // With no price for its coins "long" is not liquidated, and at this mark it has under $2 left.
+    world.unreported = vec![COINS];
+    world.pass(120);
+    let fees = world.tape.events(VENUE).find_map(|it| match it {
+        Event::Fill { account, fill } if *account == trader("long").public() => Some(fill.fee),
+        _ => None,
+    });
+    let fetched =
+        2_000 * (MICRO - world.tape.deployment.assets[COINS.index()].conversion_fee.wide());
+    let cents = (fetched - fees.unwrap().0) / MICRO - 1;
+    let price = Price(Price::whole(100).0 - cents as u64 * 10_000);
+    world.marks[0] = price;
+    world.pass(2);
+    for (name, side) in [("short", Side::Buy), ("long", Side::Sell)] {
+        let order = NewOrder::new(MARKET, side, Size::whole(100), OrderKind::Limit { price });
+        world.place(&trader(name), order).unwrap();
+    }
+    let rebate = world.tape.events(VENUE).rev().find_map(|it| match it {
+        Event::Fill { fill, .. } => Some(-fill.fee),
+        _ => None,
+    });
+    assert_eq!(rebate.unwrap().0 / MICRO, 1);
+    assert_eq!(world.tape.audit().violations, []);
+}

@@ -110,6 +110,23 @@ fn one_that_trails_at_another_distance() {
 }
 
 #[test]
+fn one_whose_trailing_stop_never_moves() {
+    let mut world = long_and_short(Version::CURRENT, |_| {});
+    let kind = OrderKind::Market { slippage: Rate(10_000) };
+    let options = OrderOptions { trail: Some(Rate(20_000)), ..Default::default() };
+    instruct(
+        &mut world,
+        Instruction::place(NewOrder { kind, ..limit(Side::Buy, 10, 100) }, options),
+    );
+    world.marks[0] = Price::whole(99);
+    world.pass(40);
+    catches(&world, Check::WrongMatch, "does not trail its mark", |tape| {
+        let is_move = |it: &Event| matches!(it, Event::Order { change: OrderChange::Amended, .. });
+        tape.of(VENUE).for_each(|record| record.effects.events.retain(|it| !is_move(it)));
+    });
+}
+
+#[test]
 fn one_that_ignores_a_groups_cancel_or_its_protection() {
     let mut world = long_and_short(Version::CURRENT, |_| {});
     let options = OrderOptions { group: Some(GROUP), ..Default::default() };

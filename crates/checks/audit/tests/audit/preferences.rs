@@ -54,6 +54,17 @@ fn a_margin_call_that_nobody_asked_for_is_caught() {
 }
 
 #[test]
+fn a_margin_call_that_never_comes_is_caught() {
+    let mut world = chosen();
+    world.marks[0] = Price::whole(80);
+    world.pass(700);
+    catches(&world, Check::MissedLiquidation, "has had no margin call", |tape| {
+        let is_call = |it: &Event| matches!(it, Event::MarginCall { .. });
+        tape.of(VENUE).for_each(|record| record.effects.events.retain(|it| !is_call(it)));
+    });
+}
+
+#[test]
 fn an_audit_that_starts_from_an_export_knows_the_choices() {
     let mut world = chosen();
     let state = world.export(VENUE);

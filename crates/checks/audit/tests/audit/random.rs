@@ -290,6 +290,8 @@ fn repair_what_lacked_a_price(world: &mut World) {
             continue;
         }
         (world.reporting, world.unreported) = (true, vec![]);
+        // An old price may return suspect, and can be confirmed only then.
+        world.pass(2);
         _ = world.operate(
             VENUE,
             Operation::ConfirmPrice { of: Priced::Asset { asset: COINS }, price: world.coin_price },
@@ -385,6 +387,11 @@ fn a_refused_statement_may_list_the_return_of_held_units() {
 #[test]
 fn a_statement_may_be_valued_at_a_price_that_waits_for_others() {
     audit_disasters(142, &mut Chaos::found(142, Version::CURRENT)).unwrap();
+}
+
+#[test]
+fn a_link_reopens_once_a_price_that_returned_suspect_is_confirmed() {
+    audit_disasters(1187, &mut Chaos::found(1187, Version::CURRENT)).unwrap();
 }
 
 #[test]

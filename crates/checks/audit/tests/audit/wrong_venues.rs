@@ -504,7 +504,17 @@ fn one_that_writes_down_too_much_or_repays_too_little() {
 
 #[test]
 fn one_that_leaves_a_deficit_for_later_traders() {
+    catches_a_deficit_that_is_left(written_down());
+}
+
+#[test]
+fn one_that_leaves_a_deficit_while_a_market_is_halted() {
     let mut world = written_down();
+    crate::backing::halt(&mut world, MARKET);
+    catches_a_deficit_that_is_left(world);
+}
+
+fn catches_a_deficit_that_is_left(mut world: World) {
     world.pass(1_250);
     catches(&world, Check::WrongWriteDown, "a deficit of $320 is not written down", |tape| {
         let is_part = |it: &Event| {

@@ -147,7 +147,7 @@ fn a_repair_settles_held_units_only_at_a_sure_price_and_also_after_a_rise() {
 
 /// A deeper fall was reported, and the hold of Ann's last 1,000 units has missed her lien's expiry.
 /// The accepted price needs all that the first hold took, but for `spare` units.
-fn with_a_late_further_hold(spare: i64) -> World {
+fn with_a_late_further_hold(spare: u64) -> World {
     let mut world = with_held_units(Version::CURRENT);
     world.salt_price = Price(40_000);
     world.pass(Span::seconds(1));

@@ -211,3 +211,19 @@ fn a_renewal_that_a_dark_link_hides_keeps_its_position() {
     assert_eq!(desk.margin('A').balance, n("0"));
     assert_eq!(desk.position('A'), n("1000"), "a trader who had renewed was closed out");
 }
+
+#[test]
+fn a_gain_that_changes_hands_while_a_write_down_waits_is_taken_from_its_new_owner() {
+    let mut desk = usual();
+    desk.join(&[('E', USD, "500000"), ('D', FERRO, "500000"), ('K', USD, "500000")]);
+    desk.join(&[('A', USD, "10000"), ('B', USD, "10000")]);
+    hand_over(&mut desk, 'D', 'E', 9_750);
+    settle_up(&mut desk, 'D');
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.marks.truncate(1);
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.7");
+    hand_over(&mut desk, 'E', 'K', 9_750);
+    desk.wait(minutes(2));
+    assert_eq!(['E', 'K'].map(|it| desk.account(it).written_down), ["0", "2750"].map(n));
+}
