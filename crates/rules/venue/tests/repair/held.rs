@@ -179,7 +179,7 @@ fn a_repair_keeps_held_units_until_a_further_hold_has_its_result() {
         (0..3).for_each(|_| world.relay());
         let owned = |it: &World| (it.free(ANN), it.cash(ANN));
         assert_eq!(owned(&world), owned(&undisturbed), "{spare} spare, restored: {is_restored}");
-        world.assert_sound();
+        assert_eq!((world.freezes(), world.pool()), ([None, None], undisturbed.pool()));
     }
 }
 
