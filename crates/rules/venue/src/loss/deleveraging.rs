@@ -266,13 +266,22 @@ impl AccountRef<'_> {
         mul_div_floor(ratio, standing.exposure.notional.0, standing.equity().0.max(1))
     }
 
-    /// The loss that is not seized until the sweep ends, since deleveraging may yet undo it. A bankrupt
-    /// account is about to owe all that it has, and a lapsed claim cannot wait.
+    /// The loss that is not seized until the sweep ends, since deleveraging may yet undo it. A lapsed
+    /// claim cannot wait.
+    ///
+    /// A bankrupt account pays what it has lost up to the anchors, which never go back. That must take
+    /// half of its claims or more, or every step of the anchors would cost a seizure.
     pub(super) fn unsettled_loss(&self, standing: &Standing) -> Usd {
-        let can_wait = standing.shortfall() == Usd::ZERO && !standing.has_lapsed;
-        match can_wait && self.shared.has(Change::SweepsSettleOnce) {
-            true => self.gains_of_positions().map(|gain| (-gain).max(Usd::ZERO)).sum(),
-            false => Usd::ZERO,
+        if standing.has_lapsed || !self.shared.has(Change::SweepsSettleOnce) {
+            return Usd::ZERO;
+        }
+        let loss = |gain: Usd| (-gain).max(Usd::ZERO);
+        let ahead: Usd =
+            self.account.positions().nets().map(|it| loss(self.gain_from_anchor(it))).sum();
+        let owed = standing.sure_debt() - ahead;
+        match standing.shortfall() > Usd::ZERO && owed + owed >= standing.fetch {
+            true => ahead,
+            false => self.gains_of_positions().map(loss).sum(),
         }
     }
 

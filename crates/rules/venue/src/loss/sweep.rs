@@ -156,7 +156,7 @@ impl AccountRef<'_> {
         self.account.positions().nets().map(|it| self.gain_from_anchor(it)).sum()
     }
 
-    fn gain_from_anchor(&self, position: NetPosition) -> Usd {
+    pub(super) fn gain_from_anchor(&self, position: NetPosition) -> Usd {
         let market = &self.shared.listings[position.market];
         value_floor(position.size, market.mark()) - fine_value_floor(position.size, market.anchor)
     }

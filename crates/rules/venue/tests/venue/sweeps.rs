@@ -502,7 +502,6 @@ fn a_long_sweep_seizes_no_loss_that_it_then_cancels() {
 }
 
 #[test]
-#[should_panic = "more was seized than was lost"]
 fn a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves() {
     assert!(cash_after_a_loss_is_cut("4000") <= Usd::ZERO, "more was seized than was lost");
 }
