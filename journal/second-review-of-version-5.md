@@ -77,4 +77,5 @@ These are in [One set of keys](one-set-of-keys.md#limits-that-stay).
 ## What followed
 
 The edits to the tests of rejoining and of clocks were made, and the first two to the guarantees. The others were not. The last two promises stand, and their gaps are known issues.
-The shadow's `follow_further_holds` and the search's `follow_seizures` were tightened later.
+The shadow's `follow_further_holds` and the search's `follow_seizures` were tightened later. So were `start_write_down`, `watch_deficit`, the "old deficit" and `choose.rs`.
+The audit checks the wait for marks only if over 1% of the pools is at stake, and the write-down adds up its gains in one block.

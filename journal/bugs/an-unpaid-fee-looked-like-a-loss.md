@@ -7,6 +7,6 @@ The fund booked that fee and bore the debt, so it lost nothing. The search's jud
 
 **Fix.** They excuse the fees of an account that was in breach, less any rebates.
 
-**What is left.** Where makers get a rebate, the fund pays it out of such a fee, and so does lose that much. The judges would report it.
+**What was left.** The fund [paid a maker's rebate](fund-pays-a-rebate-out-of-an-unpaid-fee.md) out of such a fee.
 
 **Test.** `the_histories_that_once_failed_pass`.

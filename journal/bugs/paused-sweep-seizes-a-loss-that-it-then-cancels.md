@@ -6,10 +6,11 @@
 
 **Cause, by reading:** During the pause debts are seized at the marks, and the sweep then closes the positions at the anchors.
 
-**Fix:** From version 5, a solvent account's losses in the move are not seized until its sweep ends. Going by the anchors as they travel would seize a little more in every block.
+**Fix:** From version 5, a solvent account's losses in the move are not seized until its sweep ends. A bankrupt account pays its loss up to the anchors, once that takes half of its claims. Without that floor it would pay a little more in every block.
+Making it wait as a solvent one does was tried, and [stopped the seizures of a crash](sweeps-stop-every-seizure.md) again.
 
-**Cost:** That seizure comes up to one sweep later.
+**Cost:** That seizure comes up to one sweep later, and a bankrupt account may pay in several. Neither was measured at full size.
 
-**What is left:** An account that is bankrupt at the marks, or has a lapse, still pays at once, since [those seizures must not wait](sweeps-stop-every-seizure.md). If deleveraging then cuts its loss, it keeps the difference as cash.
+**What is left:** An account with a lapse still pays at once, since its lien could expire before the sweep ends. If deleveraging then cuts its loss, it keeps the difference as cash.
 
-**Test:** `a_long_sweep_seizes_no_loss_that_it_then_cancels`. `a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves` is expected to fail.
+**Test:** `a_long_sweep_seizes_no_loss_that_it_then_cancels` and `a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves`.

@@ -13,4 +13,5 @@ On its return the BTC leg was closed as bankrupt, and the BTC short got $99,775 
 
 **Test.** `a_price_that_returns_suspect_closes_no_leg_of_a_hedge` and the two after it in the venue's `overlapping_doubts.rs`.
 
-**Limit.** A leg that is still suspect after the wait, or is halted while suspect, keeps its old value.
+**Limit.** A leg that is still suspect after the wait, or is halted while suspect, keeps its old value. `a_price_that_stays_suspect_closes_no_leg_of_a_hedge` is expected to fail.
+Waiting without end was tried. It passes that test, but one feed in the wrong unit then stops every other market, and `a_wrong_unit_holds_the_others_up_once_and_for_80_seconds_at_most` fails.
