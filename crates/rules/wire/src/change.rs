@@ -55,11 +55,9 @@ changes! {
         CancelsBarEarlierOrders,
         /// Only an order's signer can revoke it.
         OnlySignersRevoke,
-        /// Revoking an agent cancels every order that it placed.
+        /// Revoking an agent cancels the orders that it placed or amended.
         AgentsTakeTheirOrders,
-        /// Orders that were cancelled or have expired keep no taker from the book.
-        VoidOrdersBlockNobody,
-        /// A move gives its target the units that it names, once, and touches no others.
+        /// A release or a move takes no later top-up, and a move whose lien ends is refused.
         MovesArrive,
 
         // Seizures.
@@ -71,12 +69,8 @@ changes! {
         SealedClaims,
         /// No lien goes home while a debt rests on a doubtful seizure elsewhere.
         DoubtfulSeizuresAreCovered,
-        /// A lock backs new risk once a report from after it has vouched for its price.
-        LocksAwaitReports,
         /// A retirement pays debts from the collateral that it retires.
         RetiredUnitsPayFirst,
-        /// Idle locks keep no newcomer out of a supply cap.
-        CapsAreShared,
 
         // Links and clocks.
         /// Any echo of the current term that lowers the bound on a ledger's height is taken.
@@ -99,7 +93,7 @@ changes! {
         RetirementsEnd,
         /// A restored venue pays nothing out until it has heard from every ledger that it was linked to.
         RestoresAwaitEveryLedger,
-        /// A command that lost blocks may have refused does not run after a restore.
+        /// A transfer that lost blocks may have refused does not run after a restore.
         RestoresBarOldCommands,
 
         // Losses and the fund.

@@ -1,6 +1,7 @@
 //! A gateway in front of a real cluster.
 
 mod balancer;
+mod clocks;
 mod command_line;
 mod depth;
 mod failover_cases;
