@@ -70,6 +70,9 @@ pub struct Opening {
     pub turn: OwnedSemaphorePermit,
 }
 
+/// Feeds, and the [earliest](catch_up::earliest_replayable) of their blocks that can be resumed from.
+type Dated = (Vec<Opening>, Option<(u64, Height)>);
+
 struct Feed {
     topic: Topic,
     reply: Reply,
@@ -99,7 +102,7 @@ struct Feeds {
     /// Those that resume from before the state that this replica has just loaded.
     before_load: Vec<Opening>,
     /// The same, until the records have shown how far back they may go.
-    dating: JoinSet<(Vec<Opening>, Option<(u64, Height)>)>,
+    dating: JoinSet<Dated>,
     /// Those that wait for a replay from the records, and the one such replay that may run.
     behind: Vec<(Topic, Subscriber)>,
     catching_up: JoinSet<CaughtUp>,
