@@ -4,8 +4,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use wire::*;
 
-use crate::rig::{ASSET, DAY, HOME, STEP, keys, millis, quiet_trader, send, simulate};
-use crate::{CANCEL_ALL, trade};
+use crate::rig::{ASSET, DAY, STEP, keys, millis, quiet_trader, send, simulate};
 
 #[test]
 fn a_flood_under_many_keys_delays_no_lock_of_an_owner_or_its_keeper() {
