@@ -18,7 +18,7 @@ use wire::stream::Request;
 use wire::*;
 
 pub const VENUE: LedgerId = LedgerId::VENUE;
-const HOME: LedgerId = LedgerId(1);
+pub const HOME: LedgerId = LedgerId(1);
 pub const MARKET: MarketId = MarketId(0);
 pub const ASSET: AssetId = AssetId(0);
 pub const DAY: Span = Span::hours(24);
