@@ -30,7 +30,6 @@ Replicas:
 - A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
 - A standby's list of replicas that are too old can go stale.
 - Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks, and missed a damaged `last-block.json` once.
-- A gateway whose own path to a leader loses large packets does not ask for another leader.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.

@@ -53,7 +53,7 @@ changes! {
         MovesCountAsLiens,
         /// A shed order never runs after its signer's next cancel, and a switch that has just fired refuses orders.
         CancelsBarEarlierOrders,
-        /// Only an order's signer can revoke it.
+        /// Only an order's signer can revoke it, and distant deadlines have as much room as near ones.
         OnlySignersRevoke,
         /// Revoking an agent cancels the orders that it placed or amended.
         AgentsTakeTheirOrders,
