@@ -14,6 +14,7 @@ Money:
 - A provisional seizure's correction may land late with under a window of lag.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - Three power cuts about 7 s apart fired dead-man's switches that had hours left.
+- A hold in flight on a ledger that is lost for good may leave its owner's cash provisional for ever.
 - A lapse whose close waits for a spared maker is sealed that much later, which comes off its window: 4 s, or up to 34 s if a ledger keeps changing leaders.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
@@ -61,7 +62,7 @@ Clients and tools:
 
 These come from reading, and none has a test.
 
-- The audit does not catch a trailing stop that never moves, or a margin call that never comes. Only the test `histories_of_firms` checks those. Nor does it count small holders or require deposits.
+- The audit does not count small holders or require deposits.
 
 ## From the check of every promise
 

@@ -109,7 +109,7 @@ changes! {
         UnreportedUnitsCoverNothing,
         /// A write-down takes all gains before the cash that last seizures raised.
         WriteDownsTakeOnlyGains,
-        /// A cash transfer opens a parent's account, and a long sweep seizes no solvent account's loss before it ends.
+        /// A cash transfer opens a parent's account, and a long sweep seizes no loss that it may yet undo.
         SweepsSettleOnce,
         /// A rebate is at most what the taker can pay.
         RebatesArePaidFor,

@@ -35,11 +35,15 @@ impl Up {
 
     /// Signals it, and waits until it and all its children have gone.
     pub async fn end(mut self, signal: Signal) -> Option<i32> {
-        let children = self.children();
+        // A busy machine reuses an id within seconds, but each command line names this test's folder.
+        let children = Vec::from_iter(
+            self.children().into_iter().filter_map(|id| Some((id, command_line(id)?))),
+        );
         assert!(children.len() > 10, "{children:?}");
         send(self.0.id().unwrap() as i32, signal);
         let status = self.0.wait().await.unwrap();
-        becomes(0, async || children.iter().filter(|id| is_running(**id)).count()).await;
+        let is_running = |(id, line): &&(i32, String)| command_line(*id).as_ref() == Some(line);
+        becomes(vec![], async || Vec::from_iter(children.iter().filter(is_running))).await;
         status.code()
     }
 }
@@ -96,8 +100,9 @@ fn send(id: i32, signal: Signal) {
     kill_process(Pid::from_raw(id).unwrap(), signal).unwrap();
 }
 
-fn is_running(id: i32) -> bool {
-    fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|line| !line.is_empty())
+/// `None` once the process has ended.
+fn command_line(id: i32) -> Option<String> {
+    fs::read_to_string(format!("/proc/{id}/cmdline")).ok().filter(|line| !line.is_empty())
 }
 
 #[tokio::test]
