@@ -10,10 +10,11 @@ use consensus::{Cut, CutSlot, Cuts, Packer, Position};
 use host::{Host, Worker};
 use ledger::{CUTS_KEPT, Chain, Cutting, Ledger, Recorder, Rules};
 use runner::Runner;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use wire::{Message, Payload, Span, Stamp};
 
-use super::{History, Progress};
+use super::{History, Progress, restored};
 use crate::fingerprint::{Fingerprint, Subject, starts_period};
 
 /// A cut is due after this much effort, which takes about a tenth of a second to replay.
@@ -45,6 +46,8 @@ pub struct Cutter {
     rows_wait: Arc<Notify>,
     publish: Publish,
     history: Arc<dyn History>,
+    /// Where the export after a restore is kept. A standby keeps none.
+    pub keeper: Option<UnboundedSender<restored::Job>>,
     /// `None` until there is a state.
     cuts: Option<Cuts>,
     chain: Chain,
@@ -116,6 +119,7 @@ impl Cutter {
             rows_wait,
             publish,
             history,
+            keeper: None,
             cuts: None,
             chain: Chain::default(),
             running: None,
@@ -201,7 +205,7 @@ impl Cutter {
         }
         let finished = self.running.take_if(|(cutting, ..)| cutting.is_finished());
         let (publish, history) = (self.publish.clone(), self.history.clone());
-        let rows_wait = self.rows_wait.clone();
+        let (rows_wait, keeper) = (self.rows_wait.clone(), self.keeper.clone());
         self.recorder.submit(move |(recorder, packer)| {
             let cut = pieces.into_iter().filter_map(|piece| recorder.add(piece, packer)).last();
             drop(turn);
@@ -213,7 +217,9 @@ impl Cutter {
             certifiable.into_iter().for_each(|it| publish(Progress::Cut(Box::new(it))));
             let Some((number, (position, slot))) = number.zip(saved) else { return };
             let (needs, bytes) = ((number as usize).min(CUTS_KEPT - 1), packer.finish());
-            slot.fill(Cut { position, hash: hash.0, needs, bytes, history: history.save() });
+            let kept = futures::future::join(history.save(), restored::flushed(keeper.as_ref()));
+            let history = Box::pin(async { _ = kept.await });
+            slot.fill(Cut { position, hash: hash.0, needs, bytes, history });
         });
     }
 }

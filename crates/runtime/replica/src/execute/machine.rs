@@ -94,7 +94,10 @@ impl<R: Rules> Machine<R> {
     /// The task that keeps the state after a restore beside the records, for the audit to start from.
     pub fn keep_restored_state(&self, config: &Config) -> impl Future<Output = ()> + use<R> {
         let (keeper, jobs) = tokio::sync::mpsc::unbounded_channel();
-        self.executor.submit(move |executor| executor.exports.keeper = Some(keeper));
+        self.executor.submit(move |executor| {
+            executor.cutter.keeper = Some(keeper.clone());
+            executor.exports.keeper = Some(keeper);
+        });
         super::restored::keep(self.host.clone(), config.folder.join("records"), jobs)
     }
 

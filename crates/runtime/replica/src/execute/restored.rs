@@ -20,18 +20,33 @@ use super::exports::{Order, Pages};
 const NAME: &str = "restored-state";
 const DRAFT: &str = "restored-state.draft";
 const RETRY_REST: Duration = Duration::from_secs(1);
+/// How long snapshots wait for an export that cannot be written, as they do for records.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(30);
 
 pub enum Job {
     /// The export comes once its rows have been copied.
     Write(oneshot::Receiver<(BlockInfo, Pages)>),
     Read(Order),
+    /// It is dropped once the export is on disk, or has failed for all of [`SNAPSHOT_PATIENCE`].
+    Flush(oneshot::Sender<()>),
+}
+
+/// What a snapshot must wait for, since a restart from it would not make the export again.
+pub fn flushed(keeper: Option<&mpsc::UnboundedSender<Job>>) -> impl Future<Output = ()> + use<> {
+    let (waiter, done) = oneshot::channel();
+    drop(keeper.map(|keeper| keeper.send(Job::Flush(waiter))));
+    async { _ = done.await }
 }
 
 /// Does the jobs in order, so a reader waits for an export that is still being written. One that the
 /// disk refuses stays in memory, and is tried again.
 pub async fn keep(host: Host, folder: PathBuf, mut jobs: mpsc::UnboundedReceiver<Job>) {
     let (mut unwritten, mut due) = (None, Instant::now());
+    let (mut waiters, mut patience_ends) = (Vec::new(), due);
     loop {
+        if unwritten.is_none() || Instant::now() >= patience_ends {
+            waiters.clear();
+        }
         let job = tokio::select! {
             biased;
             () = sleep_until(due), if unwritten.is_some() => None,
@@ -39,24 +54,29 @@ pub async fn keep(host: Host, folder: PathBuf, mut jobs: mpsc::UnboundedReceiver
             else => return,
         };
         let (disk, folder) = (host.disk.clone(), folder.clone());
-        let (folder, worker) = (move || disk.folder(&folder), host.worker("export", ()));
+        let (folder, worker) = (move || disk.folder(&folder), || host.worker("export", ()));
         let is_retry = job.is_none();
         let parts = match job {
             None => unwritten.take(),
+            Some(Job::Flush(waiter)) => {
+                waiters.push(waiter);
+                continue;
+            }
             Some(Job::Write(exported)) => {
+                patience_ends = Instant::now() + SNAPSHOT_PATIENCE;
                 let Ok((at, pages)) = exported.await else { continue };
-                worker.run(move |()| parts_of(at, pages)).await
+                worker().run(move |()| parts_of(at, pages)).await
             }
             Some(Job::Read(order)) => {
                 if unwritten.is_none()
-                    && let Ok((at, pages)) = worker.run(move |()| open(&*folder()?)).await
+                    && let Ok((at, pages)) = worker().run(move |()| open(&*folder()?)).await
                 {
                     order.answer(at, Box::new(pages));
                 }
                 continue;
             }
         };
-        let writing = worker.run(move |()| {
+        let writing = worker().run(move |()| {
             let parts: Vec<_> = parts?;
             let error = folder().and_then(|folder| write(&*folder, &parts)).err()?;
             if !is_retry {

@@ -466,7 +466,7 @@ async fn records_go_on_after_their_files_are_deleted_or_emptied_under_a_running_
 
 #[tokio::test(start_paused = true)]
 async fn the_state_after_a_restore_is_kept_although_the_records_disk_is_full_for_a_while() {
-    let mut group = Group::home().await;
+    let mut group = Group::start(&World::new(2), HOME, crate::frequent_snapshots()).await;
     let (seat, volume) = (4, group.world.machine("volume"));
     volume.fail_disk_after(0, DiskFault::Full);
     group.seats.iter_mut().for_each(Seat::power_off);
@@ -476,10 +476,11 @@ async fn the_state_after_a_restore_is_kept_although_the_records_disk_is_full_for
     group.seats[..seat].iter_mut().for_each(Seat::start);
     restart_with_records_on(&mut group.seats[seat], &volume);
     group.serving(seat).await;
-    pass(3_000).await;
+    let restored = group.metric(seat, "executed_index").await;
+    run_often(&group, add(alice().public(), 1)).await;
     let is_kept = || volume.disk_image().contains_key(Path::new("data/records/restored-state"));
     assert!(!is_kept());
     volume.mend_disk();
-    pass(3_000).await;
+    snapshot_taken(&group, seat, restored).await;
     assert!(is_kept());
 }
