@@ -7,6 +7,10 @@ One quick follower was then killed. The link stayed stale for 18 to 41 s, and wi
 
 **Cause.** Flow control (`Followers::last_of_quorum`) watches only the second quickest follower, and the governor ignores any that is over 250 ms behind. A running follower replays its whole backlog, since it fetches a snapshot only while Raft is stopped.
 
-**Fix.** None has been tried: this is open. The third quickest follower's lag could be bounded more loosely while it makes progress, or a follower that is far behind could fetch a snapshot.
+**Fix.** None: this is open. It takes three faults at once. A replica signs only what it has executed, so to have a fourth signer ready at all times, the ledger must go at the pace of one of two slow machines.
 
-**Test.** None yet.
+**What failed on the way.** Flow control was made to hold the third quickest follower within a second. `two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do` then failed: two slow followers cost as much as three.
+The test below still failed too, probably because the reserve that passes a full window is enough to outrun them.
+A follower that is far behind could fetch a snapshot, which would shorten the wait, and leave a gap in its records. That was not built.
+
+**Test.** `two_slow_followers_leave_a_spare_signer` is expected to fail.

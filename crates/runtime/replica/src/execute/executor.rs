@@ -44,7 +44,7 @@ pub struct Executor<R> {
     runner: Option<Runner>,
     state: Option<State<R>>,
     outputs: Outputs,
-    cutter: Cutter,
+    pub cutter: Cutter,
     pub exports: Exports<R>,
     /// Told whenever rows are left to copy.
     pub rows_wait: Arc<Notify>,

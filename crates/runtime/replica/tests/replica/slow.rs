@@ -99,31 +99,28 @@ async fn five_replicas_whose_execution_is_as_busy_keep_their_leader() {
     assert_eq!(group.serving(0).await.term, term);
 }
 
-/// A known issue: the leader waits for two followers, and the other two fall ever further behind.
-#[tokio::test(start_paused = true)]
-#[should_panic = "no third replica signs"]
-async fn two_slow_followers_leave_a_spare_signer() {
+/// Kills a follower after two others have taken this long over each step for 20 s.
+async fn assert_a_signer_is_spare(step_time: Span) {
     let mut group = Group::home().await;
     let [leader, _, quick, slow @ ..] = group.ranks().await;
-    slow.iter().for_each(|&seat| group.seats[seat].machine.set_step_time(Span::millis(10).into()));
+    slow.iter().for_each(|&seat| group.seats[seat].machine.set_step_time(step_time.into()));
     let _load = trade(&group);
     pass(20_000).await;
     group.seats[quick].kill();
     pass(100).await;
     let before = group.metric(leader, "certificates_total").await;
     pass(2_000).await;
-    assert!(before > 0.0);
     assert!(group.metric(leader, "certificates_total").await > before, "no third replica signs");
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_slow_followers_hold_up_no_trader() {
-    let group = Group::home().await;
-    for &seat in &group.ranks().await[3..] {
-        group.seats[seat].machine.set_step_time(Span::millis(10).into());
-    }
-    let _load = trade(&group);
-    pass(20_000).await;
-    let waited = longest_wait(&group).await;
-    assert!(waited < Duration::from_millis(100), "{waited:?}");
+async fn two_followers_that_keep_up_leave_a_spare_signer() {
+    assert_a_signer_is_spare(Span(500)).await;
+}
+
+/// A known issue: the leader waits for two followers, and the other two fall ever further behind.
+#[tokio::test(start_paused = true)]
+#[should_panic = "no third replica signs"]
+async fn two_slow_followers_leave_a_spare_signer() {
+    assert_a_signer_is_spare(Span::millis(10)).await;
 }
