@@ -12,15 +12,15 @@ Money:
 - A lapse may free a sound lien on the strength of a claim on a dark link.
 - After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
 - A provisional seizure's correction may land late with under a window of lag.
-- A trailing entry can drift past its stop-loss. The venue's limit on orders leaves out reserved legs.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
+- Three power cuts about 7 s apart fired dead-man's switches that had hours left.
+- A lapse whose close waits for a spared maker is sealed that much later, which comes off its window: 4 s, or up to 34 s if a ledger keeps changing leaders.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
 - A trader could time a lapse to a dead feed, and so cap its loss. `backing` may offset provisional cash against an unrelated overdue seizure.
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
 - A bid that is cancelled in each block's first round and placed again in its last may be in every funding sample. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
-- A leader whose identity has left the list of replicas bars no overtaken order. Fired groups may displace a live group's switch.
 
 Replicas:
 
@@ -30,7 +30,6 @@ Replicas:
 - A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
 - A standby's list of replicas that are too old can go stale.
 - Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks, and missed a damaged `last-block.json` once.
-- A gateway whose own path to a leader loses large packets does not ask for another leader.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.
@@ -42,11 +41,10 @@ Replicas:
 
 Clients and tools:
 
-- `history verify` probably passes a backup that has lost a daily statement. Two gateways that are restored from one backup share its notes of paths.
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
-- A gateway's false `lien_life_max` puts a keeper's renewals off with no warning. `backing` allows a fixed 5 s of clock skew.
-- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections. One with a slow clock may reuse history ids.
-- Sealing a converted history once ran out of the documented fifth of spare disk.
+- A Rust client of the replicas forgets a command whose call has ended, so a late copy could run after a later command. `backing` allows a fixed 5 s of clock skew.
+- A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
+- Sealing a converted history once ran out of the documented fifth of spare disk. That figure left out the scratch file that sorts a segment, whose size has not been measured.
 
 ## Checks that are looser than the rule
 
@@ -54,7 +52,8 @@ Clients and tools:
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
 - The audit cannot be sure that a link which was dark before an election is awaited, so it allows either.
 - No planted fault has failed the tests of P5 in simulated time. `persist` and a drill's loading count no retries.
-- The tests of TypeScript and the page repeat any order that gets `no_liquidity`, so they would miss a book that is wrongly empty now and then.
+- The page's tests repeat a command that missed its deadline. Python's other than CCXT's, and the command line's, repeat stale refusals.
+- Neither the audit nor the money search checks that a release leaves later top-ups.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
 
@@ -66,4 +65,3 @@ These come from reading, and none has a test.
 
 ## From the check of every promise
 
-- On starved processors, a restarted gateway's history stood still on one ledger for 38 s, while that ledger kept electing. It caught up with no gap.

@@ -16,6 +16,7 @@ mod records;
 mod statement;
 mod sub_accounts;
 mod top_ups;
+mod traders;
 mod warm;
 
 use std::{io, thread};
@@ -97,6 +98,10 @@ impl Rules for Collateral {
             outcomes.extend(commands.iter().map(|command| self.run(context, command)));
         }
         outcomes
+    }
+
+    fn trader(&self, signer: &wire::Key, account: Option<&wire::Key>) -> Option<ledger::Trader> {
+        account.into_iter().chain([signer]).find_map(|owner| self.share_of(signer, owner))
     }
 
     fn holders(&self) -> Vec<wire::Key> {
@@ -220,9 +225,6 @@ impl Collateral {
                 false => holders.charge_command(lien.owner, lien.asset, now),
             }
         }
-        if lien.remaining == Amount::ZERO {
-            self.totals.moves.end(lien.id);
-        }
         self.liens.put(lien);
         context.emit(Event::Lien { lien, change: why, amount });
         match why {
@@ -231,6 +233,9 @@ impl Collateral {
                 self.drop_keeper_if_empty(lien.owner, lien.asset);
             }
             _ => self.funds.unlock(context, lien.owner, lien.asset, amount),
+        }
+        if lien.remaining == Amount::ZERO {
+            self.refuse_waiting_move(context, &lien);
         }
     }
 }

@@ -15,6 +15,8 @@ pub(super) const CLEARLY: u32 = 3;
 /// A leader's answers may also take this many microseconds more, since it has more to do. As in any
 /// queue, that is divided by the part of the time for which its thread is idle.
 const ANSWER_SLACK: f64 = 15_000.0;
+/// A round trip this short clears the leader. It is well under the slack, so that noise breaks no streak.
+const PROMPT_MICROS: u32 = 3_000;
 /// A thread that is idle for less of the time than this makes blocks late by itself.
 const IDLE_MIN: f64 = 0.1;
 
@@ -293,6 +295,12 @@ impl Round {
             micros.sort_unstable();
             (micros.len() >= MAJORITY - 1).then(|| micros[micros.len() / 2])
         };
+        // Followers whose own uplinks are full send their pings behind all else that they have for the
+        // leader. A leader that is really slow answers nobody promptly.
+        let own = self.followers().filter_map(|it| it.1.round_trip_micros[usize::from(self.seat)]);
+        if own.min() < Some(PROMPT_MICROS) {
+            return false;
+        }
         let slack = (ANSWER_SLACK / self.idle_part()) as u32;
         (median(self.seat).zip(median(seat)))
             .is_some_and(|(own, theirs)| own.saturating_sub(slack) / CLEARLY > theirs)
