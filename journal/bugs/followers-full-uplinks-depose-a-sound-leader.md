@@ -6,7 +6,7 @@
 
 **Cause.** A follower's ping to the leader shares a connection with all else that it sends there. On a full uplink it waits longer than a ping to another follower, and three such followers set the median.
 
-**Fix.** Round trips count against a leader only if no follower hears it within 3 ms.
+**Fix.** Round trips count against a leader only if no follower hears it within 10 ms.
 
 **Cost.** A leader that shares a site with one follower no longer hands over just because the other three are far away and close together.
 

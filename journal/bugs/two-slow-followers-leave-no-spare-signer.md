@@ -9,12 +9,8 @@ One quick follower was then killed. The link stayed stale for 18 to 41 s, and wi
 
 **Fix.** None: this is open. It takes three faults at once. A replica signs only what it has executed, so to have a fourth signer ready at all times, the ledger must go at the pace of one of two slow machines.
 
-<<<<<<< HEAD
 **What failed on the way.** Flow control was made to hold the third quickest follower within a second. `two_slow_followers_do_not_hold_the_ledger_to_their_speed_and_three_do` then failed: two slow followers cost as much as three.
 The test below still failed too, probably because the reserve that passes a full window is enough to outrun them.
 A follower that is far behind could fetch a snapshot, which would shorten the wait, and leave a gap in its records. That was not built.
 
-**Test.** `two_slow_followers_leave_a_spare_signer` is expected to fail.
-=======
-**Test.** `a_lasting_flood_leaves_one_of_two_such_followers_fit_to_sign`, which is expected to fail.
->>>>>>> main
+**Test.** `a_lasting_flood_leaves_one_of_two_such_followers_fit_to_sign` and `two_slow_followers_leave_a_spare_signer` are expected to fail.

@@ -15,8 +15,8 @@ pub(super) const CLEARLY: u32 = 3;
 /// A leader's answers may also take this many microseconds more, since it has more to do. As in any
 /// queue, that is divided by the part of the time for which its thread is idle.
 const ANSWER_SLACK: f64 = 15_000.0;
-/// A round trip this short clears the leader. It is well under the slack, so that noise breaks no streak.
-const PROMPT_MICROS: u32 = 3_000;
+/// A round trip this short clears the leader. It is under the slack, so that noise breaks no streak.
+const PROMPT_MICROS: u32 = 10_000;
 /// A thread that is idle for less of the time than this makes blocks late by itself.
 const IDLE_MIN: f64 = 0.1;
 
