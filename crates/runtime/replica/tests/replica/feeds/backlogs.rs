@@ -71,6 +71,7 @@ async fn feeds_leave_a_follower_whose_uplink_is_slow_with_no_gap_and_no_snapshot
 #[tokio::test(start_paused = true)]
 async fn records_leave_followers_whose_uplinks_are_slow() {
     let group = with_one_fast_follower().await;
+    let term = group.serving(0).await.term;
     let mut readers = [(); 4].map(|()| group.client.records(0));
     let read = async || {
         let records = join_all(readers.iter_mut().map(|it| it.next())).await;
@@ -79,6 +80,7 @@ async fn records_leave_followers_whose_uplinks_are_slow() {
     // Records of 4 kB, since a reader takes the long wait for a larger one for silence, and moves anyway.
     let grants = vec![Grant { to: alice().public(), amount: Amount(1) }; 100];
     let late = final_lateness(&group, (Action::Mint { asset: AssetId(0), grants }, 15), read).await;
+    assert_eq!(group.serving(0).await.term, term, "the followers' uplinks deposed the leader");
     assert!(late < ON_TIME, "{late}");
 }
 
