@@ -28,7 +28,7 @@ No seed or corpus case was dropped. The authors' lists left out the test of unre
 | --- | --- | --- |
 | The audit's `accepted_range` | While a price is old, any one reporter's word widens the range, however wrong or old. That loosens repairs, held units and bad debt | In the arm for `Doubt::Old`, fold `self.reports.medians(of, &self.world.terms)`, not `latest_reports(of)`. If seed 142 needs more, keep the medians since the price turned old |
 | The audit's `check_fee` | If the taker may be insolvent, any rebate down to zero passes | Unless the taker is uncertain or passes by itself, take the lower of its two least solvencies, plus `paid`, less its rounding, clamped to `ZERO..=paid`. Use `most.max(-that)` for `most.max(ZERO)` |
-| The checker's `_were_released` | It is stricter on order, but newly excuses a drop of any size that `below_minimum` follows | Keep the refusal's `minimum` in `Answer`, and add `drop.dropped < following.minimum` to `too_small` |
+| The checker's `_were_released` | It is stricter on order, but newly excuses a drop of any size that `below_minimum` follows | Keep the refusal's `minimum` in `Answer`, and add `drop.dropped < following.minimum` to `too_small`. Excuse a larger drop only if the move, or what it leaves behind, is under that minimum |
 | `on_a_dark_link_collateral_is_shown` | It ran once, and now repeats until it passes. So runs that show no balance are forgiven | Assert in the closure that `free` is `"1000"`, and wait only for the status and the mark |
 | `a_strangers_revocations_leave_room_for_a_traders` | It passes with room for one more than before | Change `0..1 << 17` to `0..154_000` |
 | `a_trader_revokes_through_a_gateway_that_a_stranger_floods_with_revocations` | See below | Add a case with two gateways. At one, 24 connections each make 25 calls of 256, and then come calls of 128, 64 and so on to 1. Assert that this took under 9 s. At the other, revoke five orders with 10 s to live, and assert that a list has each one's `hash()` |
