@@ -97,6 +97,7 @@ impl Collateral {
             }
             Action::FundPool { asset, amount } => {
                 self.require_room(context)?;
+                require_sent_since_restore(context, by_deadline)?;
                 self.funds.fund_pool(context, signer, asset, amount)?;
                 self.drop_keeper_if_empty(signer, asset);
                 context.send(LedgerId::VENUE, Message::PoolFunded { asset, amount });

@@ -207,6 +207,7 @@ impl Venue {
                     && book.claims.iter().any(backs)
             }
             Duty::Close => self.can_be_closed(account) || self.rests_on_added_units(account),
+            Duty::SeizeBeforeExpiry if self.may_keep_idle_claims(book) => false,
             Duty::SeizeBeforeExpiry => {
                 // What was locked after a fall pays only a shortfall.
                 let is_old =

@@ -1,14 +1,17 @@
 //! Proceeds are the cash that last seizures raise beyond a debt, less what is taken out or lost.
 //! From version 5 a write-down takes them only once no gain is left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
 use crate::Map;
-use crate::wide::{Wide, ZERO};
+use crate::wide::{Wide, ZERO, wide};
+
+/// The size and the open loss of each position. A gain is negative.
+type OpenLosses = BTreeMap<MarketId, (Wide, Wide)>;
 
 /// It is not exported, so an audit that starts from an export knows only a part of each sum.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -16,6 +19,8 @@ pub struct Proceeds {
     known: Map<Key, Wide>,
     /// For each of those accounts, the open loss that other cash has paid for.
     paid_losses: Map<Key, Wide>,
+    /// The positions that it was paid on. A payment clears them until its block ends.
+    paid_on: Map<Key, OpenLosses>,
     is_complete: bool,
     /// The owners whose cash this block has changed.
     #[borsh(skip)]
@@ -34,6 +39,9 @@ impl Proceeds {
     }
 
     fn set(&mut self, account: Key, sum: Wide, paid_loss: Wide) {
+        if sum <= ZERO {
+            self.paid_on.remove(&account);
+        }
         for (all, own) in [(&mut self.known, sum), (&mut self.paid_losses, paid_loss)] {
             all.remove(&account);
             all.extend((sum > ZERO).then_some((account, own)));
@@ -79,8 +87,13 @@ impl Venue {
             None if added > ZERO => (book.cash - balance()).max(ZERO),
             None => return,
         };
+        if change > ZERO
+            && matches!(reason, CashReason::Seizure { .. } | CashReason::Restated { .. })
+        {
+            self.proceeds.paid_on.remove(&account);
+        }
         if added > ZERO {
-            let rounding = book.rounding();
+            let rounding = self.book(account).rounding();
             self.proceeds.rounding += rounding;
         }
         self.proceeds.set(account, self.proceeds.of(account) + added, paid_loss);
@@ -96,13 +109,31 @@ impl Venue {
             let (sum, balance) =
                 (self.proceeds.of(account), self.world.now().standing(book).balance());
             let open_loss = (book.cash - balance).max(ZERO);
-            let paid_loss = paid_loss.min(open_loss);
+            let paid_on = self.still_paid_on(account);
+            let still_open: Wide = paid_on.values().map(|(_, loss)| *loss).sum();
+            let paid_loss = paid_loss.min(open_loss).min(still_open.max(ZERO));
             let left = balance + open_loss - paid_loss + self.write_downs.given_by(account);
             if left < sum + rounding {
                 self.proceeds.rounding += rounding;
             }
+            self.proceeds.paid_on.insert(account, paid_on);
             self.proceeds.set(account, sum.min(left), paid_loss);
         }
+    }
+
+    /// The open losses at an account's last payment, less what it has closed or won back since.
+    fn still_paid_on(&self, account: Key) -> OpenLosses {
+        let now = OpenLosses::from_iter(self.book(account).positions().map(|it| {
+            let value = wide(it.size).times(self.world.scene.mark(it.market));
+            (it.market, (wide(it.size), it.cost - value - self.world.accrued_funding(it)))
+        }));
+        let Some(mut paid_on) = self.proceeds.paid_on.get(&account).cloned() else { return now };
+        for (market, (size, loss)) in paid_on.iter_mut().filter(|(_, it)| it.1 > ZERO) {
+            let (held, open) = now.get(market).copied().unwrap_or_default();
+            let left = held.clamp(ZERO.min(*size), ZERO.max(*size));
+            (*size, *loss) = (left, open.clamp(ZERO, loss.share(left.abs(), size.abs())));
+        }
+        paid_on
     }
 
     pub(super) fn knows_proceeds(&self) -> bool {

@@ -295,3 +295,36 @@ fn a_rebate_may_be_cut_to_what_its_taker_can_pay() {
     assert_eq!(rebate.unwrap().0 / MICRO, 1);
     assert_eq!(world.tape.audit().violations, []);
 }
+
+#[test]
+fn a_close_during_a_dip_turns_no_kept_margin_into_a_gain() {
+    for (contracts, dip) in [(10, 82), (25, 81), (40, 78)] {
+        let mut world = World::found(HOUR);
+        let (owner, short) = (trader("bystander"), trader("short"));
+        world.lock(&short, DOLLARS, 1_000_000, HOUR);
+        fill_the_pool(&mut world);
+        world.lock(&owner, DOLLARS, 2_000, BRIEF);
+        world.pass(2);
+        world.trade(&owner, &short, 50);
+        move_to(&mut world, 85);
+        halt(&mut world, MARKET);
+        world.pass(60);
+        world.lock(&owner, DOLLARS, 2_000, HOUR);
+        world.pass(2);
+        let status = MarketStatus::Open;
+        world.operate(VENUE, Operation::SetMarketStatus { market: MARKET, status }).unwrap();
+        move_to(&mut world, dip);
+        world.trade(&short, &owner, contracts);
+        move_to(&mut world, 85);
+        world.coin_price = Price::whole(6);
+        world.pass(5);
+        let gave = |key: &SecretKey| {
+            world.tape.events(VENUE).any(|it| {
+                matches!(it, Event::Cash { account, reason: CashReason::WriteDown, .. }
+                if *account == key.public())
+            })
+        };
+        assert_eq!([&short, &owner].map(gave), [true, false], "{contracts} at {dip}");
+        assert_eq!(world.tape.audit().violations, []);
+    }
+}

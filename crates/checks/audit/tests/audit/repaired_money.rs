@@ -196,3 +196,29 @@ fn a_repair_or_a_resumed_audit_excuses_no_late_close_of_another_bankrupt() {
     let report = resume_after(&world.tape, repaired);
     assert!(report.violations.iter().any(|it| it.detail.ends_with(finding)), "{report}");
 }
+
+#[test]
+fn a_claim_that_stays_during_a_shortfall_is_due_no_seizure_until_a_breach() {
+    for (live, is_seized) in [(5_000, false), (1_100, true)] {
+        let (mut world, [long, short]) =
+            (with_a_shortfall(Version::CURRENT), ["long", "short"].map(trader));
+        world.lock(&long, DOLLARS, live, Span::hours(1));
+        world.lock(&short, DOLLARS, 5_000, Span::hours(1));
+        world.pass(250);
+        world.trade(&long, &short, 100);
+        // This gain covers its fee, so it owes nothing at the lapse.
+        world.marks[0] = Price::whole(101);
+        world.lock(&long, DOLLARS, 100, Span::seconds(20));
+        world.pass(163);
+        world.marks[0] = Price::whole(92);
+        world.pass(30);
+        let seized = world
+            .tape
+            .events(VENUE)
+            .any(|it| matches!(it, Event::Seizure { account, .. } if *account == long.public()));
+        assert_eq!(seized, is_seized);
+        for report in reports(&world) {
+            assert_eq!(report.violations, []);
+        }
+    }
+}

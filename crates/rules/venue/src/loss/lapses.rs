@@ -86,8 +86,26 @@ impl AccountRef<'_> {
 
     /// Whether neither a grace nor a repair's shortfall keeps the lapsed claims of `holding`.
     fn may_send_home(&self, holding: &Holding) -> bool {
-        self.link(holding).excuses == Excuse::Nothing
-            && !self.shared.keeps_lapsed_on.contains(&self.asset(holding).terms.ledger)
+        self.link(holding).excuses == Excuse::Nothing && !self.is_kept(holding)
+    }
+
+    fn is_kept(&self, holding: &Holding) -> bool {
+        self.shared.keeps_lapsed_on.contains(&self.asset(holding).terms.ledger)
+    }
+
+    /// Whether a lapse makes the account's debt due. Sealed claims that stay while withdrawals are
+    /// held do not, if it can surely do without them.
+    pub(super) fn lapse_calls_debt(&self, standing: &Standing) -> bool {
+        let is_idle = |it: &Holding| {
+            self.doubtful_cash(it) <= Usd::ZERO
+                && (it.lapsed() == Amount::ZERO
+                    || self.is_kept(it) && it.lapsed() <= self.sealed_claims(it))
+        };
+        standing.has_lapsed
+            && (standing.in_breach()
+                || standing.worse_equity() < Usd::ZERO
+                || standing.provisional > Usd::ZERO
+                || !self.account.holdings.iter().all(is_idle))
     }
 
     /// Whether an account that needs nothing closed has lapsed claims that it can do without.

@@ -106,8 +106,10 @@ impl AccountRef<'_> {
         let is_relied_on = self.shared.has(Change::SealedClaims)
             && !self.is_sealed(place)
             && !self.shared.may_have_expired(place);
+        let debt =
+            if self.lapse_calls_debt(standing) { lack.debt } else { lack.debt.min(Usd::ZERO) };
         let lack = Lack {
-            debt: lack.debt + self.cash_to_replace(payer, is_relied_on),
+            debt: debt + self.cash_to_replace(payer, is_relied_on),
             margin: lack
                 .margin
                 .map(|it| it + self.cash_to_replace(payer, is_relied_on && !in_doubt)),

@@ -42,14 +42,12 @@ impl AccountRef<'_> {
     }
 
     pub(super) fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
-        let equity =
-            if standing.has_lapsed { standing.lenient_equity() } else { standing.equity() };
         if standing.sure_debt() == Usd::ZERO {
             None
-        } else if standing.has_lapsed {
+        } else if self.lapse_calls_debt(standing) {
             Some(SeizureReason::Lapse)
         } else {
-            let is_due = standing.fetch > Usd::ZERO && standing.is_surely_short(equity);
+            let is_due = standing.fetch > Usd::ZERO && standing.is_surely_short(standing.equity());
             (is_due && !self.defers_debt(standing)).then_some(SeizureReason::Breach)
         }
     }

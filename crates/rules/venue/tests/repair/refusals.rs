@@ -11,10 +11,18 @@ fn lasting(Signed { command, .. }: Signed, now: Stamp) -> Signed {
 
 #[test]
 fn a_transfer_that_lost_blocks_refused_never_runs() {
+    assert_stays_refused(Action::Transfer { asset: SALT, to: public(BOB), amount: salt(2_000) });
+}
+
+#[test]
+fn a_gift_to_the_pool_that_lost_blocks_refused_never_runs() {
+    assert_stays_refused(Action::FundPool { asset: SALT, amount: salt(2_000) });
+}
+
+fn assert_stays_refused(transfer: Action) {
     let mut world = World::new();
     let backup = world.clone();
     world.lock(ANN, 9_000, DAY).unwrap();
-    let transfer = Action::Transfer { asset: SALT, to: public(BOB), amount: salt(2_000) };
     let refused = lasting(world.home.sign(&secret(ANN), transfer.clone()), world.home.now.stamp);
     assert_eq!(code(world.home.submit(refused.clone())), "funds_short");
     world.restore_home(&backup);

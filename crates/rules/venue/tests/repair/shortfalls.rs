@@ -471,6 +471,31 @@ fn a_lapsed_claim_stays_during_a_shortfall() {
     assert_eq!((world.locked("donor"), world.risk().fund_value), (salt(0), usd(2_000 - 330)));
 }
 
+#[test]
+fn a_claim_that_stays_calls_in_no_loss_that_live_claims_back() {
+    let mut world = short_by_390();
+    world.lock("donor", 100, Span::hours(2)).unwrap();
+    world.lock("donor", 5_000, DAY).unwrap();
+    world.relay();
+    world.order(BOB, Side::Sell, 100, 100).unwrap();
+    world.order("donor", Side::Buy, 100, 100).unwrap();
+    for _ in 0..22 {
+        world.pass(Span::seconds(300));
+        world.relay();
+    }
+    assert!(world.account("donor").claims.iter().any(|it| it.stage == Stage::Lapsed));
+    for mark in [98, 96, 100] {
+        world.mark = mark;
+        world.reload_venue();
+        world.relay();
+        assert_eq!(world.locked("donor"), salt(5_100), "at {mark}");
+        assert_eq!(world.account("donor").margin.balance, usd(100 * (i128::from(mark) - 100)));
+    }
+    accept(&mut world, usd(390)).unwrap();
+    world.relay();
+    assert_eq!(world.locked("donor"), salt(5_000));
+}
+
 /// When withdrawals first resume, the sub-account can pay its whole debt at true prices.
 #[test]
 fn no_history_of_prices_lets_cash_leave_twice() {

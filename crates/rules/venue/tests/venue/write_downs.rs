@@ -254,3 +254,31 @@ fn a_paid_open_loss_hides_no_loss_of_that_margin() {
         assert_eq!(own / MICRO, other * gain / 195_000 / MICRO, "after a loss of {loss}");
     }
 }
+
+#[test]
+fn a_paid_loss_that_is_realised_during_a_dip_uses_up_none_of_that_margin() {
+    // `A` closes some of its `BTC` at the first mark. Only what that loses below 92 is unpaid.
+    for (size, marks) in [("1000", ["92", "90"]), ("500", ["92", "90"]), ("500", ["88", "100"])] {
+        let mut desk = usual().with_a_pool_of_ferro();
+        desk.lock_for('A', USD, "50000", minutes(46));
+        desk.lock('B', USD, "500000");
+        desk.cross_in(SOL, 'A', 'B', "800");
+        desk.cross('A', 'B', "1000");
+        desk.report_marks(&["92", "100"]);
+        desk.set_status(SOL, MarketStatus::Halted);
+        desk.set_status(BTC, MarketStatus::Halted);
+        desk.pass(minutes(32));
+        let Margin { cash, balance, .. } = desk.margin('A');
+        assert!(cash - balance == n("8000") && balance > n("8000"), "{cash} and {balance}");
+        desk.lock('A', USD, "500000");
+        desk.set_status(SOL, MarketStatus::Open);
+        desk.set_status(BTC, MarketStatus::Open);
+        desk.venue = reload(&desk.venue);
+        desk.report_marks(&marks);
+        desk.cross('B', 'A', size);
+        desk.report_marks(&["92", "100"]);
+        desk.price(FERRO, "0.6");
+        assert!(desk.account('E').written_down > n("0"));
+        assert_eq!(desk.account('A').written_down, n("0"), "{size} at {marks:?}");
+    }
+}

@@ -33,11 +33,13 @@ pub struct Shortfalls {
     awaits_half: bool,
     /// The ledgers that the first such half counted, and that have made no statement since.
     unrepaired: BTreeSet<LedgerId>,
+    /// Whether it is known that no restore or statement has followed the founding or the last acceptance.
+    are_ruled_out: bool,
 }
 
 impl Shortfalls {
     pub fn rule_out(&mut self) {
-        *self = Self { changed: Some(BTreeSet::new()), ..Self::default() };
+        *self = Self { changed: Some(BTreeSet::new()), are_ruled_out: true, ..Self::default() };
     }
 
     fn note_changed(&mut self, accounts: impl IntoIterator<Item = Key>) {
@@ -109,6 +111,13 @@ impl Venue {
         accounts.any(|it| self.shortfall_max(*it) >= CENT)
     }
 
+    /// Whether an account's lapsed claims may stay only because withdrawals are held. They then pay nothing.
+    pub(in crate::venue) fn may_keep_idle_claims(&self, book: &Book) -> bool {
+        self.version.has(Change::RepairNamesLosses)
+            && !self.repairs.shortfalls.are_ruled_out
+            && !self.world.now().is_in_breach(book, -book.rounding())
+    }
+
     pub fn repaired_accounts(&self) -> &Option<BTreeSet<Key>> {
         &self.repairs.shortfalls.changed
     }
@@ -121,6 +130,7 @@ impl Venue {
     pub(in crate::venue) fn await_statements(&mut self, block: &Executed) {
         let shortfalls = &mut self.repairs.shortfalls;
         if let Some(Event::Restored { .. }) = block.record.effects.events.first() {
+            shortfalls.are_ruled_out = false;
             shortfalls.awaits_half = self.version >= Change::RestoresAwaitEveryLedger.since();
         }
         if shortfalls.awaits_half
@@ -146,6 +156,7 @@ impl Venue {
         let owners = Vec::from_iter(expired.map(|(owner, _)| owner));
         self.repairs.shortfalls.note_changed(differences.iter().map(|it| it.account).chain(owners));
         self.repairs.shortfalls.unrepaired.remove(&ledger);
+        self.repairs.shortfalls.are_ruled_out = false;
         if !self.version.has(Change::RepairNamesLosses) {
             return;
         }
