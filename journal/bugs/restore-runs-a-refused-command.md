@@ -6,7 +6,7 @@
 
 **Cause.** A ledger remembers refusals in its state, so a restore loses them. A deadline can be a minute away.
 
-**Fix.** In part. From version 5, a restored ledger refuses every transfer whose deadline is within a minute of the restore. No lost block can have held one with a later deadline.
+**Fix.** In part. From version 5, a restored ledger refuses every transfer or `fund_pool` whose deadline is within a minute of the restore. No lost block can have held one with a later deadline.
 Orders, payouts, releases and locks are refused until the repair, so one of those runs again only if the restore and both parties' halves all end within its deadline. Top-ups, extensions and approvals can run again at once.
 
 | Option for the rest | Why not |

@@ -210,7 +210,7 @@ fn a_claim_that_stays_during_a_shortfall_is_due_no_seizure_until_a_breach() {
         world.marks[0] = Price::whole(101);
         world.lock(&long, DOLLARS, 100, Span::seconds(20));
         world.pass(163);
-        world.marks[0] = Price::whole(92);
+        world.marks[0] = Price::whole(90);
         world.pass(30);
         let seized = world
             .tape
