@@ -206,11 +206,11 @@ fn a_claim_that_stays_during_a_shortfall_is_due_no_seizure_until_a_breach() {
         world.lock(&short, DOLLARS, 5_000, Span::hours(1));
         world.pass(250);
         world.trade(&long, &short, 100);
-        // This gain covers its fee, so it owes nothing at the lapse.
-        world.marks[0] = Price::whole(101);
+        // It bought at 92. This gain covers its fee, so it owes nothing at the lapse.
+        world.marks[0] = Price::whole(93);
         world.lock(&long, DOLLARS, 100, Span::seconds(20));
         world.pass(163);
-        world.marks[0] = Price::whole(90);
+        world.marks[0] = Price::whole(84);
         world.pass(30);
         let seized = world
             .tape
