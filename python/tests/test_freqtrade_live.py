@@ -5,7 +5,7 @@ import os
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from decimal import Decimal
 
 import pytest
@@ -16,6 +16,7 @@ from tidewater import orders
 pytest.importorskip("freqtrade", reason="it needs: pip install './python[freqtrade]'")
 
 STRATEGY = '''
+import time
 from pathlib import Path
 
 from freqtrade.persistence import Trade
@@ -63,6 +64,14 @@ RESTING_EXIT = '''
         return not Path("sell").exists()
 '''
 
+HELD_EXIT = """
+    def confirm_trade_exit(self, *_, exit_reason, **__):
+        Path("held").touch()
+        while not Path("go").exists():
+            time.sleep(0.05)
+        return exit_reason == "custom_exit"
+"""
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -76,18 +85,34 @@ class Market:
 
     def __init__(self, cluster, name):
         self.cluster, self.name, self.maker = cluster, name, cluster.trader(locked=1_000_000)[1]
-        self.quote(100)
+        self.move_to(100)
+        self.place("buy", "100.5")
+        self.place("sell", "100.6")
 
-    def quote(self, mark):
+    def place(self, side, price, size=2_000):
+        order = orders.place(self.maker.market(self.name), side, size, Decimal(price))
+        patiently(self.maker.order, order)
+
+    def withdraw(self):
         self.maker.order(orders.cancel_all())
-        for side, premium in (("buy", "0.5"), ("sell", "0.6")):
-            order = orders.place(self.maker.market(self.name), side, 2_000, mark + Decimal(premium))
-            patiently(self.maker.order, order)
 
-    def fall_to(self, mark):
-        """The old bid stays, so that whatever the fall sets off can fill."""
+    def move_to(self, mark):
+        """The old bid stays, so that whatever the move sets off can fill."""
         self.cluster.marks[self.name] = str(mark)
         self.cluster.wait_for_mark(self.name, mark)
+
+
+@pytest.fixture
+def make_market(cluster):
+    """No test leaves its maker's orders to the next."""
+    with ExitStack() as stack:
+
+        def make(name):
+            market = Market(cluster, name)
+            stack.callback(market.withdraw)
+            return market
+
+        yield make
 
 
 @contextmanager
@@ -136,25 +161,39 @@ def assert_closed_as_at_the_venue(record, trader, reason):
     assert trade["close_profit_abs"] == pytest.approx(float(profit), abs=1e-4)
 
 
-def test_the_profit_of_an_exit_counts_funding(cluster, tmp_path):
-    market, (key, trader) = Market(cluster, "ETH"), cluster.trader(locked=10_000)
+def liquidate_in_part(market, trader):
+    """A position over $100,000 is closed a fifth at a time. Gives its size from before.
+
+    The bid rests before the fall, or the fund might take the position over. It is above the
+    liquidation price, or Freqtrade would sell of its own accord.
+    """
+    [position] = trader.account().positions
+    level = round(position.liquidation_price, 1)
+    market.withdraw()
+    market.place("buy", level + Decimal("0.5"))
+    market.move_to(level - 1)
+    eventually(lambda: trader.account().positions[0].size < position.size)
+    return position.size
+
+
+def test_the_profit_of_an_exit_counts_funding(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
     with bot_in_a_trade(market, key, trader, tmp_path, -0.5) as record:
         (tmp_path / "sell").touch()
         assert_closed_as_at_the_venue(record, trader, "custom_exit")
-    market.maker.order(orders.cancel_all())
 
 
-def test_the_bot_outlives_an_empty_book(cluster, tmp_path):
+def test_the_bot_outlives_an_empty_book(cluster, make_market, tmp_path):
     def wait_for_a_whole_round():
         begun = len((tmp_path / "rounds").read_text())
         eventually(lambda: record() and len((tmp_path / "rounds").read_text()) >= begun + 2)
 
-    market, (key, trader) = Market(cluster, "ETH"), cluster.trader(locked=10_000)
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
     with bot_in_a_trade(market, key, trader, tmp_path, None, methods=RESTING_EXIT) as record:
         [position] = trader.account().positions
         (tmp_path / "sell").touch()
         eventually(lambda: trader.account().orders)
-        market.maker.order(orders.cancel_all())
+        market.withdraw()
         wait_for_a_whole_round()
         assert len(trader.account().orders) == 1
 
@@ -165,31 +204,49 @@ def test_the_bot_outlives_an_empty_book(cluster, tmp_path):
         assert not trader.account().orders
 
 
-def test_the_profit_of_a_stop_counts_funding(cluster, tmp_path):
-    market, (key, trader) = Market(cluster, "ETH"), cluster.trader(locked=10_000)
+def test_the_profit_of_a_stop_counts_funding(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
     with bot_in_a_trade(market, key, trader, tmp_path, -0.05) as record:
-        market.fall_to(99)
+        market.move_to(99)
         assert_closed_as_at_the_venue(record, trader, "stoploss_on_exchange")
 
 
-def test_a_liquidation_closes_the_trade(cluster, tmp_path):
-    market, (key, trader) = Market(cluster, "SOL"), cluster.trader(locked=1_000)
+def test_a_liquidation_closes_the_trade(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("SOL"), cluster.trader(locked=1_000)
     with bot_in_a_trade(market, key, trader, tmp_path, -0.05) as record:
-        market.maker.order(orders.cancel_all())
-        market.fall_to(60)
+        market.withdraw()
+        market.move_to(60)
         eventually(lambda: not trader.account().positions)
         assert_closed_as_at_the_venue(record, trader, "liquidation")
 
 
-def test_a_partial_liquidation_shrinks_the_trade(cluster, tmp_path):
-    """A position over $100,000 is closed a fifth at a time."""
-    market, (key, trader) = Market(cluster, "BTC"), cluster.trader(locked=55_000)
+def test_a_partial_liquidation_shrinks_the_trade(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("BTC"), cluster.trader(locked=55_000)
     with bot_in_a_trade(market, key, trader, tmp_path, None, stake=50_000) as record:
-        [position] = trader.account().positions
-        market.maker.order(orders.cancel_all())
-        market.fall_to(mark := round(position.liquidation_price, 1) - 1)
-        market.quote(mark)
-        eventually(lambda: record()["amount"] < float(position.size))
+        size = liquidate_in_part(market, trader)
+        eventually(lambda: record()["amount"] < float(size))
         eventually(lambda: record()["amount"] == float(trader.account().positions[0].size))
         (tmp_path / "sell").touch()
+        assert_closed_as_at_the_venue(record, trader, "custom_exit")
+
+
+def test_an_exit_that_a_liquidation_overtakes_closes_the_trade(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("BTC"), cluster.trader(locked=55_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, None, 50_000, HELD_EXIT) as record:
+        (tmp_path / "sell").touch()
+        eventually((tmp_path / "held").exists)
+        liquidate_in_part(market, trader)
+        (tmp_path / "go").touch()
+        assert_closed_as_at_the_venue(record, trader, "custom_exit")
+
+
+def test_an_exit_into_a_thin_book_shrinks_the_trade(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5) as record:
+        [position] = trader.account().positions
+        market.withdraw()
+        market.place("buy", "100.5", size=20)
+        (tmp_path / "sell").touch()
+        eventually(lambda: record()["amount"] == float(position.size - 20))
+        market.place("buy", "100.5")
         assert_closed_as_at_the_venue(record, trader, "custom_exit")

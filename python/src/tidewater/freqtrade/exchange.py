@@ -66,6 +66,13 @@ class Tidewater(freqtrade.exchange.Exchange):  # type: ignore[misc]
                 raise
             return float(mark)
 
+    def create_order(self, **terms: Any) -> Json:
+        """Freqtrade counts an exit that ends at once with a part unfilled only if it `expired`."""
+        order = dict(super().create_order(**terms))
+        if terms.get("reduceOnly") and order["status"] == "canceled":
+            order["status"] = "expired"
+        return order
+
     def fetch_order(self, order_id: str, pair: str, params: Json | None = None) -> Json:
         if not order_id.startswith(FORCED):
             return dict(super().fetch_order(order_id, pair, params))
