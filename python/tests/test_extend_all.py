@@ -3,6 +3,8 @@
 import asyncio
 import threading
 
+import pytest
+
 from stand_in import ACCOUNT, KEY, collateral, lien
 from tidewater import AsyncClient, treasury
 
@@ -46,3 +48,28 @@ def test_extensions_on_a_slow_ledger_hold_up_no_call_on_another(gateway):
 
     sent = tell(gateway, ["2-1", "1-1"], story)
     assert sent == [("extend", "1-1"), ("top_up", "1-1"), ("extend", "2-1")]
+
+
+@pytest.mark.parametrize("asset", [None, "SALT", "GOLD"])
+def test_asking_other_gateways_for_a_silent_ledger_holds_up_no_other(start_gateway, asset):
+    first, second = start_gateway(), start_gateway()
+    path, topped_up = f"{ACCOUNT}/collateral", threading.Event()
+    partial = collateral(None, "dark", liens=[lien("1-1", 1)])
+    for it in (first, second):
+        it.answers["/v1/commands"] = {"done": {"lien": lien("1-1", 9)["lien"]}}
+        it.answers["/v1/deployment"]["asset"][1]["ledger"] = 2
+    first.answers[path] = partial
+    second.answers[path] = lambda: topped_up.wait() and collateral(None, None)
+
+    async def run():
+        client = AsyncClient([first.url, second.url], KEY, deadline="1h", patience=600)
+        async with client, asyncio.timeout(120):
+            extending = asyncio.create_task(client.extend_all("9h", asset))
+            try:
+                await asyncio.create_task(client.top_up("1-1", 5))
+            finally:
+                topped_up.set()
+            return list((await extending).done)
+
+    assert asyncio.run(run()) == ([] if asset == "SALT" else ["1-1"])
+    assert (path in second.asked) == (asset != "GOLD")

@@ -1,6 +1,7 @@
 """Commands that are called while `release_all` is under way."""
 
 import asyncio
+import json
 import threading
 
 import pytest
@@ -77,8 +78,8 @@ def test_release_all_makes_way_for_an_exit_that_holds_up_a_switch(gateway, monke
     assert sent == ["place", "dead_mans_switch"]
 
 
-@pytest.mark.parametrize(("released", "failed"), [("1", ["1-1"]), ("10", [])])
-def test_a_top_up_that_a_release_missed_is_reported(gateway, released, failed):
+def release_during_a_top_up(gateway, answer):
+    """The liens that are done, and those that failed."""
     claim = {
         "lien": "1-1",
         "asset": 0,
@@ -90,7 +91,21 @@ def test_a_top_up_that_a_release_missed_is_reported(gateway, released, failed):
     in_flight = {"seizing": "0", "locking": "9", "releasing": "0", "extension": False}
     topped_up = lien("1-1", 1) | {"claim": claim, "in_flight": in_flight}
     gateway.answers[f"{ACCOUNT}/collateral"] = collateral(None, liens=[topped_up])
-    gateway.answers["/v1/commands"] = {"done": {"amount": released}}
-    with Client(gateway.url, KEY, deadline="1h") as client:
+    gateway.answers["/v1/commands"] = answer
+    with Client(gateway.url, KEY, deadline="1h", trusts_gateway=True) as client:
         outcomes = client.release_all()
-    assert (list(outcomes.done), list(outcomes.failed)) == (["1-1"], failed)
+    return list(outcomes.done), list(outcomes.failed)
+
+
+@pytest.mark.parametrize(("released", "failed"), [("1", ["1-1"]), ("10", [])])
+def test_a_top_up_that_a_release_missed_is_reported(gateway, released, failed):
+    assert release_during_a_top_up(gateway, {"done": {"amount": released}}) == (["1-1"], failed)
+
+
+@pytest.mark.parametrize("code", ["margin_short", "below_minimum"])
+def test_so_is_one_whose_lien_could_spare_nothing_without_it(gateway, code):
+    refusal = {"block": 7, "stamp": 1, "error": {"code": code}, "retry": "no"}
+    assert release_during_a_top_up(gateway, (409, {}, json.dumps(refusal).encode())) == (
+        [],
+        ["1-1"],
+    )

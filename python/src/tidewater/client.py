@@ -5,6 +5,7 @@ import io
 import os
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from contextlib import suppress
 from decimal import Decimal
 from ssl import SSLContext
 from typing import Any, Literal, Self, TypeVar
@@ -18,7 +19,7 @@ from .clocks import Clocks
 from .commands import Commands
 from .directory import Directory
 from .encoding import lien_parts
-from .errors import LockReturned, Refused, Unreachable, reading_answer
+from .errors import LockReturned, Refused, TidewaterError, Unreachable, reading_answer
 from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey, public_key, usable_key
@@ -176,21 +177,35 @@ class AsyncClient:
         async def extend(lien: str, since: float) -> models.Lien:
             return await self._extend(life, lien, Escorted(since))
 
-        async def extend_on(ledger: int, part: Call) -> None:
-            await self._commands.turn(part)
-            await outcomes.add(liens[ledger], extend, called, treasury.IN_FLIGHT_MAX)
+        async def extend_on(ledger: int, part: Call) -> list[str]:
+            (collateral, called), _ = await asyncio.gather(read(ledger), self._commands.turn(part))
+            liens = treasury.by_ledger(treasury.select(collateral, held.id if held else None))
+            await outcomes.add(liens.get(ledger, []), extend, called, treasury.IN_FLIGHT_MAX)
             part.leave()
+            return treasury.errors_of(collateral, [ledger])
+
+        async def read(ledger: int) -> tuple[models.Collateral, float]:
+            if first is None:
+                return await self._survey(call.began, [ledger])
+            if treasury.errors_of(first[0], [ledger]):
+                with suppress(TidewaterError):
+                    return await self._survey(first[1], [ledger])
+            return first
 
         with order.place(None) as call:
             # Having had its turn, it cannot lose its place while it reads.
             await self._commands.turn(call)
             held = None if asset is None else await self._directory.held_asset(asset)
-            collateral, called = await self._survey(call.began)
-            liens = treasury.by_ledger(treasury.select(collateral, held.id if held else None))
-            with order.split(call, liens) as parts:
-                await asyncio.gather(*(extend_on(*it) for it in parts.items()))
-        homes = [held.ledger] if held else range(1, len(collateral.ledgers))
-        if errors := treasury.errors_of(collateral, homes):
+            if held:
+                first, homes = None, [held.ledger]
+            else:
+                # Any answer will do here. Other gateways are asked from a silent ledger's own line.
+                first = await self._survey(call.began, [])
+                homes = [it.ledger for it in first[0].ledgers if it.ledger != VENUE and it.error]
+                homes += treasury.by_ledger(first[0].liens)
+            with order.split(call, homes) as parts:
+                unread = await asyncio.gather(*(extend_on(*it) for it in parts.items()))
+        if errors := [error for each in unread for error in each]:
             done = f"{len(outcomes.done)} on other ledgers were, and {len(outcomes.failed)} failed"
             raise Unreachable(f"{errors[0]}. Its liens were not extended; {done}")
         return outcomes
@@ -722,11 +737,14 @@ class AsyncClient:
         released.seizures = models.seizures_in(done)
         return released
 
-    async def _survey(self, called: float) -> tuple[models.Collateral, float]:
+    async def _survey(
+        self, called: float, needed: Sequence[int] | None = None
+    ) -> tuple[models.Collateral, float]:
         """The collateral, and the moment that commands for its liens count their deadlines from.
 
         A silent ledger must not use up the time of the liens on the others. So one gateway's wait
-        for it is not counted, nor is asking the other gateways once the answer is in hand.
+        for it is not counted, nor is asking the other gateways once the answer is in hand. They are
+        asked only if a `needed` ledger is silent, which by default is any.
         """
         asked, path = uptime(), self._path() + "/collateral"
         received: list[tuple[models.Collateral, float]] = []
@@ -736,7 +754,9 @@ class AsyncClient:
                 return await treasury.read(gateway, response)
             except Incomplete as answer:
                 received.append((answer.value, uptime()))
-                raise
+                if needed is None or treasury.errors_of(answer.value, needed):
+                    raise
+                return received[-1][0]
 
         collateral = await self._transport.call(path, read)
         for answer, at in received:

@@ -143,7 +143,7 @@ async def release_each(
         try:
             done = await release(lien, left, since)
         except Refused as refusal:
-            if lien in unproven and refusal.code == "unknown_lien":
+            if lien in unproven and refusal.code in NOTHING_TO_DO:
                 raise stays_locked(lien) from refusal
             raise
         if lien in unproven and done <= unproven[lien]:
