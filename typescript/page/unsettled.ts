@@ -2,7 +2,8 @@
  * The commands whose outcomes this browser has yet to learn. They outlast a reload and a closed tab.
  *
  * Each belongs to one tab, which holds a lock for as long as it is open. Otherwise a tab could resend
- * a command that another is about to call refused.
+ * a command that another is about to call refused. Once that tab is gone, every other takes it on.
+ * A tab also keeps its own copy, since another may settle the command while this one reloads.
  */
 
 import { type Done, OutcomeUnknown, type Signed } from "../src/index.js";
@@ -12,6 +13,7 @@ interface Stored {
   signed: Signed;
 }
 
+const stores = () => [sessionStorage, localStorage];
 const FOR_GOOD = new Promise<never>(() => {});
 
 export class Unsettled {
@@ -23,7 +25,8 @@ export class Unsettled {
 
   /** Keeps a command until `result` says what became of it. */
   keep(signed: Signed, result: Promise<Done>): void {
-    localStorage.setItem(this.#nameOf(signed), JSON.stringify({ lock: this.#lock, signed }));
+    const text = JSON.stringify({ lock: this.#lock, signed });
+    for (const store of stores()) store.setItem(this.#nameOf(signed), text);
     result.then(
       () => this.forget(signed),
       (error) => error instanceof OutcomeUnknown || this.forget(signed),
@@ -31,18 +34,23 @@ export class Unsettled {
   }
 
   forget(signed: Signed): void {
-    localStorage.removeItem(this.#nameOf(signed));
+    for (const store of stores()) store.removeItem(this.#nameOf(signed));
   }
 
   /** From now on, passes `take` the commands of each tab that is gone. */
   adopt(take: (signed: Signed) => void): void {
     const watched = new Set<string>([this.#lock]);
+    const taken = new Set<string>();
     const watch = () => {
       for (const { lock } of this.#all()) {
         if (watched.has(lock)) continue;
         watched.add(lock);
-        void navigator.locks.request(lock, () => {
-          for (const it of this.#all()) if (it.lock === lock) take(it.signed);
+        void navigator.locks.request(lock, { mode: "shared" }, () => {
+          for (const it of this.#all()) {
+            if (it.lock !== lock || taken.has(it.signed.signature)) continue;
+            taken.add(it.signed.signature);
+            take(it.signed);
+          }
           return FOR_GOOD;
         });
       }
@@ -52,7 +60,8 @@ export class Unsettled {
   }
 
   #all(): Stored[] {
-    const own = Object.entries(localStorage).filter(([name]) => name.startsWith(`${this.slot}/`));
+    const entries = stores().flatMap((it) => Object.entries(it));
+    const own = entries.filter(([name]) => name.startsWith(`${this.slot}/`));
     return own.map(([, text]) => JSON.parse(text as string) as Stored);
   }
 

@@ -326,6 +326,26 @@ test("an unknown outcome passes to another tab once its own is closed", async (c
   assert.equal((await client.account()).orders.length, 1);
 });
 
+test("a reloaded tab tells of its unknown outcome, even if another tab has settled it", async (context) => {
+  const other = await visit(context);
+  const { client } = await signIn(other);
+  const page = await other.context().newPage();
+  await page.routeWebSocket(/feeds/, (socket) => {
+    socket.connectToServer().onMessage((it) => it.includes('"result"') || socket.send(it));
+  });
+  await page.goto(other.url());
+  await button(page, "Stop").click();
+  await field(page, "Trigger").fill("900000");
+  await buy(page, "0.1");
+  await eventually(async () => (await client.account()).orders.length);
+  const notice = /Buy BTC (0.1 is open|Do not repeat it yet)/;
+  await page.goto("about:blank");
+  await see(other.getByRole("log"), notice);
+  await page.goto(other.url());
+  await see(page.getByRole("log"), notice);
+  assert.equal((await client.account()).orders.length, 1);
+});
+
 test("withheld credit is said to hold off liquidation only if it is enough", async (context) => {
   const page = await visit(context);
   await signIn(page);
