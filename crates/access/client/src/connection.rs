@@ -253,9 +253,12 @@ impl Connection {
 
     /// Ends this connection unless it shows life about as quickly as a `fresh` one to the same server.
     pub(crate) fn probe(&self, fresh: &Connection) {
-        self.send(Outgoing::Probe(
-            PROBE_TIME_SPARE + fresh.0.greeting_time.min(GREETING_COUNTED_MAX),
-        ));
+        self.probe_within(PROBE_TIME_SPARE + fresh.0.greeting_time.min(GREETING_COUNTED_MAX));
+    }
+
+    /// Ends this connection unless it shows life within this `time`.
+    pub(crate) fn probe_within(&self, time: Duration) {
+        self.send(Outgoing::Probe(time));
     }
 
     pub(crate) fn greeting_time(&self) -> Duration {

@@ -38,6 +38,10 @@ const CALM_GAP: Duration = Duration::from_secs(10);
 const GATEWAY_MARK_GAP: Duration = Duration::from_secs(1);
 /// A connection to a gateway is replaced once a mark has waited this many gaps behind other answers.
 const GATEWAY_BACKLOG_GAPS_MAX: u32 = 3;
+/// How often a gateway's connection is checked for calls that get no answer.
+const GATEWAY_CHECK_GAP: Duration = Duration::from_secs(1);
+/// It must then show life within this long, which leaves those calls time for another gateway.
+const GATEWAY_SILENCE_MAX: Duration = Duration::from_secs(4);
 
 /// How long new connections avoid a path to the leader that carries only small calls.
 const DETOUR_TIME: Duration = Duration::from_secs(5);
@@ -202,6 +206,7 @@ impl State {
             tokio::select! {
                 () = connection.closed() => {}
                 () = mark_until_backlogged(&connection) => {}
+                never = probe_while_calls_wait(&connection) => never,
             }
         }
     }
@@ -315,6 +320,18 @@ async fn mark_until_backlogged(connection: &Connection) {
             if late_gaps == GATEWAY_BACKLOG_GAPS_MAX {
                 return tracing::warn!("the gateway's feeds run late, so this client reconnects");
             }
+        }
+    }
+}
+
+/// Ends a gateway's connection if it stalls. A gateway that only waits for its ledger answers probes.
+async fn probe_while_calls_wait<T>(connection: &Connection) -> T {
+    loop {
+        let before = connection.activity();
+        sleep(GATEWAY_CHECK_GAP).await;
+        let now = connection.activity();
+        if before.calls > 0 && now.calls > 0 && now.progress == before.progress {
+            connection.probe_within(GATEWAY_SILENCE_MAX);
         }
     }
 }

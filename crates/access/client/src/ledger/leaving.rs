@@ -1,10 +1,7 @@
 //! When to give up a connection to a gateway that still answers. Behind a load balancer, the next
 //! connection may reach a better one.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use tokio::time::timeout;
 use wire::stream::Response;
 use wire::{Command, Receipt, Refusal};
 
@@ -12,19 +9,9 @@ use super::Ledger;
 use crate::Connection;
 use crate::outbox::Place;
 
-/// A gateway must show life once a read has waited this long, so that time is left for another.
-const READ_WAIT_MAX: Duration = Duration::from_secs(5);
-
-/// Asks a gateway once. It is left if it stalls, or if it has lost the ledger and no other call waits.
+/// Asks a gateway once. It is left if it has lost the ledger and no other call waits.
 pub(super) async fn read_or_leave(connection: &Connection, query: Bytes) -> Option<Response> {
-    let mut answer = connection.call_encoded(query);
-    let response = match timeout(READ_WAIT_MAX, &mut answer).await {
-        Ok(response) => response.ok()?,
-        Err(_) => {
-            connection.probe(connection);
-            answer.await.ok()?
-        }
-    };
+    let response = connection.call_encoded(query).await.ok()?;
     if matches!(response, Response::Refused(Refusal::Unavailable { .. }))
         && connection.activity().calls == 0
     {

@@ -120,3 +120,16 @@ async fn a_replaced_machine_that_answers_first_is_neither_followed_nor_believed(
     assert_eq!(venue.confirm_replicas(&truth).await, truth);
     assert!(record.is_ok() && replicas.script().record_sender != 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_stalls_is_left_in_time_whatever_the_call() {
+    let replicas = Scripted::start().await;
+    let gateway = Some((&replicas.script().roster[0]).into());
+    let venue = replicas.connect(Options { gateway, patience: 7_000 * MS, ..Options::default() });
+    replicas.script().stalls = true;
+    assert_eq!(venue.execute(&trader(), ACTION).await, Ok(Done::Accepted));
+
+    let command = replicas.script().copies[0].command.id();
+    replicas.script().stalls = true;
+    venue.signed_outcome(command, &venue.identities()).await.unwrap();
+}

@@ -68,6 +68,8 @@ pub struct Script {
     pub skip: Option<u64>,
     /// Whether the replicas speak only version 2 of the stream, as those of 0.2.0 do.
     pub speaks_only_v2: bool,
+    /// Whether the next connection to carry a command, or a question about one, falls silent for good.
+    pub stalls: bool,
 }
 
 #[derive(Clone)]
@@ -150,6 +152,11 @@ impl Scripted {
             }
             if let Some(frame) = frame {
                 let Call { id, request } = decode(&frame.ok()??).unwrap();
+                if matches!(request, Request::Submit(_) | Request::Outcome { .. })
+                    && std::mem::take(&mut self.script().stalls)
+                {
+                    return std::future::pending().await;
+                }
                 if let Some(response) = self.answer(seat, id, request, &mut streams) {
                     writer.queue(&encode(&Answer { id, response }));
                 }
