@@ -340,6 +340,22 @@ async fn on_a_dark_link_collateral_is_shown() {
 }
 
 #[tokio::test]
+#[should_panic = "the oracle reported nothing"]
+async fn on_a_dark_link_an_oracle_holds_prices_still() {
+    let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
+    let Kept { rig, shell, .. } = &remote.kept;
+    remote.darken_links().await;
+    rig.stop_prices();
+    let key = rig.site().deployment_path().with_file_name("keys/reporter-0.key");
+    let line = remote.line(&format!("oracle --still --key {}", key.display()));
+    let mut oracle = shell.command(&line).stdout(Stdio::null()).spawn().unwrap();
+    let reports = becomes(false, async || remote.liar.commands.lock().unwrap().is_empty());
+    let reported = tokio::time::timeout(PATIENCE / 3, reports).await;
+    assert_eq!(oracle.try_wait().unwrap(), None);
+    reported.expect("the oracle reported nothing");
+}
+
+#[tokio::test]
 async fn on_a_dark_link_a_keeper_is_revoked_and_an_exit_is_placed() {
     let hide_keepers = |response: &mut Response| {
         if let Response::View { view: View::Holdings(it), .. } = response {
