@@ -1,7 +1,9 @@
 //! Folds SQLite's write-ahead log into the database on another thread, since that waits for the disk.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rusqlite::Connection;
@@ -21,11 +23,35 @@ pub(crate) struct Checkpointer {
     path: PathBuf,
     waiting_pages: u64,
     running: Option<JoinHandle<Result<(), Error>>>,
+    /// Measures the room that is left on a file's disk.
+    pub free_bytes: fn(&Path) -> io::Result<u64>,
 }
 
 impl Checkpointer {
     pub fn new(path: PathBuf, waiting_pages: u64) -> Self {
-        Self { path, waiting_pages, running: None }
+        Self { path, waiting_pages, running: None, free_bytes }
+    }
+
+    /// Empties the log once it is half as long as the disk's free space, since folding it in may take
+    /// its length again. Call this before a write, which reports a disk that stays full.
+    pub fn make_room(&mut self, database: &Connection, reading: &RwLock<()>) {
+        if self.is_short_of_room().unwrap_or(false) {
+            _ = self.truncate(database, reading);
+        }
+    }
+
+    fn is_short_of_room(&self) -> io::Result<bool> {
+        let log = self.path.with_extension("sqlite-wal");
+        Ok(log.metadata()?.len() > (self.free_bytes)(&log)? / 2)
+    }
+
+    fn truncate(&mut self, database: &Connection, reading: &RwLock<()>) -> Result<(), Error> {
+        self.fold_all(database, reading)?;
+        // A backup may be reading, and this must not wait for it.
+        let impatient = Connection::open(&self.path)?;
+        impatient.busy_timeout(Duration::ZERO)?;
+        let _alone = reading.write();
+        Ok(impatient.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
     /// Call this between transactions. Each read shares `reading` while it runs.
@@ -59,6 +85,11 @@ impl Checkpointer {
         let _alone = reading.write();
         checkpoint(database)
     }
+}
+
+fn free_bytes(file: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(file)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 fn join(thread: JoinHandle<Result<(), Error>>) -> Result<(), Error> {

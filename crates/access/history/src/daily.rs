@@ -70,7 +70,10 @@ pub(crate) fn copy(
                 write_with_checksum(&copy, &fs::read(&original)?)?;
                 *copied += 1;
             }
-            (State::Sound, _) if existing == Existing::Replace => {
+            // Where neither has a checksum, the original may be the one that is damaged.
+            (State::Sound, _) | (State::Unchecked, State::Sound)
+                if existing == Existing::Replace =>
+            {
                 let (first, remade) = (fs::read(&original)?, fs::read(&copy)?);
                 if first != remade {
                     let aside = format!("replaced-{}", hex::encode(&Sha256::digest(&remade)[..4]));

@@ -52,6 +52,11 @@ pub enum Error {
     )]
     BackupIdDamaged(PathBuf),
     #[error(
+        "in {0}, segments/.backup.id is missing or differs from backup.id; mount the disk that has \
+         the segments, or if they are there, run `tidewater history backup` with --replace-lost"
+    )]
+    BackupIdsDiffer(PathBuf),
+    #[error(
         "{0} is missing or differs from its SHA-256; put it back with `tidewater history restore`, \
          or delete it and its .sha256 file if no sound copy is left"
     )]
@@ -90,6 +95,7 @@ impl Error {
                 | Self::SegmentDamaged { .. }
                 | Self::LiveFileDamaged { .. }
                 | Self::BackupIdDamaged(_)
+                | Self::BackupIdsDiffer(_)
                 | Self::StatementDamaged(_)
                 | Self::Unbalanced { .. }
         )

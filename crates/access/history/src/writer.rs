@@ -141,6 +141,16 @@ impl Writer {
         self.id_floor = now.0;
     }
 
+    /// The same, given the gateway's clock and the newest stamp heard from the venue. If both are behind
+    /// what is stored, it skips ahead of that by the clock's time within the hour, which differs
+    /// between two starts from one backup.
+    pub fn number_from_clocks(&mut self, own: Stamp, heard: Stamp) {
+        let last_id = self.history.index().read().heads.last;
+        let stored = self.history.coverage(LedgerId::VENUE).stamp.max(Stamp(last_id));
+        let skipped = Stamp(stored.0 + own.0 % Span::hours(1).0);
+        self.number_from(Some(own.max(heard)).filter(|now| *now > stored).unwrap_or(skipped));
+    }
+
     /// A handle for reading, from any number of threads.
     pub fn history(&self) -> History {
         self.history.clone()
@@ -183,6 +193,7 @@ impl Writer {
         records: &[(LedgerId, Record)],
         file_more: impl FnOnce(&mut Filer) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.checkpointer.make_room(&self.database, self.history.reading());
         let batch = self.database.transaction()?;
         let index = self.history.index().read();
         let (mut advanced, mut fresh) = (BTreeMap::new(), vec![]);
@@ -250,6 +261,7 @@ impl Writer {
         outlines: &[Outline],
     ) -> Result<(), Error> {
         self.sealer.cancel();
+        self.checkpointer.make_room(&self.database, self.history.reading());
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let (before, store) = (&index.ledgers[ledger.index()], self.history.store(&batch));
         let Fork { kept, sure } = fork::find(&store, &index, ledger, restores, outlines)?;
@@ -293,6 +305,7 @@ impl Writer {
     }
 
     fn step_sealing(&mut self, rule: Sealing, wait: bool) -> Result<Left, Error> {
+        self.checkpointer.make_room(&self.database, self.history.reading());
         let left = self.sealer.step(&mut self.database, &self.history, rule, wait)?;
         match left {
             Left::Heads => self.save_heads(if wait { SAVING_ENTRIES } else { SAVED_PER_STEP })?,
@@ -428,6 +441,25 @@ fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_log_does_not_fill_a_small_disk_and_one_that_has_is_emptied() {
+        const ROOM: u64 = 1 << 20;
+        let (folder, deployment) = (tempfile::tempdir().unwrap(), fixtures::deployment(1));
+        let mut writer = Writer::open(folder.path(), &deployment).unwrap();
+        let log = || folder.path().join("history.sqlite-wal").metadata().unwrap().len();
+        let store = |it: &mut Writer| it.store_end(LedgerId::VENUE, Height(1), Stamp(1)).unwrap();
+        (0..50).for_each(|_| store(&mut writer));
+        assert!(log() > ROOM);
+
+        writer.checkpointer.free_bytes = |log| Ok(ROOM.saturating_sub(log.metadata()?.len()));
+        writer.seal_some(Sealing { every: Span::hours(1), entries: 1_000 }).unwrap();
+        assert_eq!(log(), 0);
+        for _ in 0..50 {
+            store(&mut writer);
+            assert!(log() < ROOM / 2, "{}", log());
+        }
+    }
 
     #[test]
     fn a_history_opens_again_while_a_starting_child_still_shares_its_lock_file() {

@@ -57,7 +57,7 @@ pub async fn keep(
     // Either clock may be behind, so it waits a moment to hear the venue's.
     _ = gateway.venue().now().await;
     let now = Stamp(gateway.0.host.clock.wall_micros());
-    writer.number_from(now.max(venue_time(&gateway, &writer.history())));
+    writer.number_from_clocks(now, gateway.venue().newest().unwrap_or_default().stamp);
     let (queue, mut queued) = mpsc::unbounded_channel();
     let keeper = Keeper {
         history: writer.history(),

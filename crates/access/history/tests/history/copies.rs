@@ -376,6 +376,46 @@ fn a_backup_whose_id_is_damaged_says_so_and_can_be_restored() {
 }
 
 #[test]
+fn a_backup_whose_two_ids_differ_fails_verify_until_it_is_confirmed() {
+    let (data, _writer, _) = sealed();
+    for (name, is_lost) in
+        [("backup.id", false), ("segments/.backup.id", false), ("segments/.backup.id", true)]
+    {
+        let (backup, new) = (backup_of(&data), tempdir().unwrap());
+        let file = backup.path().join(name);
+        let mut id = fs::read(&file).unwrap();
+        *id.iter_mut().nth_back(3).unwrap() ^= 1;
+        if is_lost { fs::remove_file(file) } else { fs::write(file, id) }.unwrap();
+        assert!(folder(&backup).verify(ALL).unwrap_err().is_damage());
+        assert_eq!(counts(folder(&backup).restore(new.path(), None)), [4, 0]);
+        folder(&data).back_up(backup.path()).unwrap();
+        folder(&data).accept_backup(backup.path()).unwrap();
+        assert_eq!(states(&backup), [Present; 4]);
+    }
+}
+
+#[test]
+fn two_restores_with_a_slow_clock_and_a_silent_venue_give_out_different_ids() {
+    let (data, _writer, traffic) = sealed();
+    let (mut backup, mut ids) = (backup_of(&data), std::collections::BTreeSet::new());
+    // In the second round the clock is right, and behind the ids that the first gave out.
+    for clock in [traffic.now().0 / 2, traffic.now().0 + 1] {
+        let restored = [clock, clock + 1_000_000].map(|now| {
+            let new = tempdir().unwrap();
+            folder(&backup).restore(new.path(), None).unwrap();
+            let mut writer = Writer::open(new.path(), &deployment(1)).unwrap();
+            writer.number_from_clocks(Stamp(now), Stamp(0));
+            writer.store_end(FERROW, Height(1), Stamp(1)).unwrap();
+            let newest = "SELECT max(id) FROM entries";
+            let id: u64 = live_file(&new).query_row(newest, [], |row| row.get(0)).unwrap();
+            assert!(id > traffic.now().0 && ids.insert(id), "{id}");
+            new
+        });
+        backup = backup_of(&restored[1]);
+    }
+}
+
+#[test]
 fn nothing_is_dropped_while_the_disk_that_has_only_a_backups_segments_is_away() {
     let (data, _writer, _) = sealed();
     let [backup, mount_point, disk] = [(); 3].map(|()| tempdir().unwrap());

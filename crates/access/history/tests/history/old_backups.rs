@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::{TempDir, tempdir};
 use tidewater_history::SegmentState::*;
-use tidewater_history::{Error, Writer};
+use tidewater_history::{Error, Writer, daily};
 
 use crate::copies::drop_all;
 use crate::fixture::deployment;
@@ -17,7 +17,7 @@ fn make_old(it: &TempDir) {
     let entries = ["", "segments"].map(|name| it.path().join(name).read_dir().unwrap());
     for path in entries.into_iter().flatten().map(|it| it.unwrap().path()) {
         let kind = path.extension().unwrap_or_default().to_str().unwrap();
-        if ["id", "noted", "discarded"].contains(&kind) || kind.starts_with("in-") {
+        if ["id", "noted", "discarded", "uncopied"].contains(&kind) || kind.starts_with("in-") {
             fs::remove_file(path).unwrap();
         }
     }
@@ -160,4 +160,65 @@ fn an_old_backup_does_not_owe_a_segment_that_was_dropped_with_no_backup() {
     let backup = backup_of(&data);
     make_old(&backup);
     assert_eq!(states(&backup)[0], Dropped, "a segment that was given up is missing");
+}
+
+#[test]
+fn an_old_backup_with_none_of_its_segments_is_not_relied_on_until_it_is_confirmed() {
+    let (data, _writer, _) = sealed();
+    let backup = backup_of(&data);
+    folder(&data).drop_segments(blocks(0, 10), Some(&folder(&backup)), |_| true).unwrap();
+    [&data, &backup].into_iter().for_each(make_old);
+    let (mount_point, disk) = (backup.path().join("segments"), tempdir().unwrap());
+    fs::rename(&mount_point, disk.path()).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    let upkeep = || folder(&data).keep_backup(backup.path(), 1);
+    for refused in [upkeep(), upkeep(), drop_all(&data, Some(&backup))] {
+        assert!(matches!(refused, Err(Error::UnconfirmedBackup(_))), "{refused:?}");
+    }
+
+    fs::remove_dir_all(&mount_point).unwrap();
+    fs::rename(disk.path(), &mount_point).unwrap();
+    folder(&data).back_up(backup.path()).unwrap();
+    folder(&data).accept_backup(backup.path()).unwrap();
+    assert_eq!(counts(drop_all(&data, Some(&backup))), [3, 0]);
+    assert_eq!(states(&backup), [Present; 4]);
+}
+
+#[test]
+fn an_old_backup_does_not_owe_a_segment_that_it_never_had_once_that_is_given_up() {
+    let ((data, _writer, _), backup) = (sealed(), tempdir().unwrap());
+    fs::remove_file(&files(&data)[0]).unwrap();
+    let back_up = || counts(folder(&data).back_up(backup.path()));
+    assert_eq!(back_up(), [3, 1]);
+    [&data, &backup].into_iter().for_each(make_old);
+    assert_eq!(back_up(), [0, 1]);
+    folder(&data).drop_segments(blocks(0, 10), None, |_| true).unwrap();
+    assert_eq!(back_up(), [0, 0]);
+    assert_eq!(states(&backup), [Dropped, Present, Present, Present]);
+}
+
+/// A day's statement once a backup from 0.3.0 has been restored over one that `remake` wrote.
+fn statement_after_restore(remake: fn(&std::path::Path, &[u8]) -> std::io::Result<()>) -> String {
+    let (data, _writer, _) = sealed();
+    let day = data.path().join("backing/1970-01-01.backing");
+    fs::create_dir(data.path().join("backing")).unwrap();
+    fs::write(&day, "at midnight").unwrap();
+    let backup = copy_of(data.path());
+    remake(&day, b"at noon").unwrap();
+    folder(&backup).restore(data.path(), None).unwrap();
+    assert_eq!(states(&data), [Present; 4]);
+    fs::read_to_string(day).unwrap()
+}
+
+#[test]
+fn an_old_backups_daily_statement_replaces_one_that_was_made_again() {
+    assert_eq!(statement_after_restore(daily::save), "at midnight");
+}
+
+/// A known limit: with no checksum on either side, the backup's may as well be damaged.
+#[test]
+#[should_panic(expected = "the remade statement stays")]
+fn an_old_backups_daily_statement_replaces_one_that_an_old_gateway_made_again() {
+    let restored = statement_after_restore(|path, bytes| fs::write(path, bytes));
+    assert_eq!(restored, "at midnight", "the remade statement stays");
 }

@@ -62,7 +62,7 @@ impl Folder {
         }
         snapshot.doubt_backup(target, earlier.as_ref())?;
         if let Some(old) = earlier.as_ref().filter(|it| it.backup_id.is_none()) {
-            snapshot.mark_unexplained(old)?;
+            snapshot.mark_lacking(old)?;
         }
         snapshot.mark_backup(target)?;
         let backup = Self::read(target, &draft, |_| Ok(()))?;
@@ -149,14 +149,13 @@ impl Folder {
         Ok(copy)
     }
 
-    /// Marks the dropped segments that a backup from 0.3.0 already lacks.
-    fn mark_unexplained(&self, old: &Self) -> io::Result<()> {
+    /// Marks the segments that a backup from 0.3.0 already lacks.
+    fn mark_lacking(&self, old: &Self) -> io::Result<()> {
         let copies = old.path.join(FOLDER);
-        for segment in &old.catalog {
-            if (old.state(segment), self.state(segment))
-                == (SegmentState::Missing, SegmentState::Dropped)
-            {
-                create_if_missing(&segment.unexplained(&copies))?;
+        for segment in old.catalog.iter().filter(|it| old.state(it) == SegmentState::Missing) {
+            match self.state(segment) {
+                SegmentState::Dropped => create_if_missing(&segment.unexplained(&copies))?,
+                _ => create_if_missing(&segment.uncopied(&copies))?,
             }
         }
         durable::sync(&copies)

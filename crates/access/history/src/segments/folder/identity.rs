@@ -39,14 +39,20 @@ impl Folder {
     }
 
     /// Marks what is at `path` as unconfirmed, if this history may have had another backup there.
-    /// A backup that is `found` there speaks for itself, unless segments were dropped behind its back.
+    /// A backup that is `found` there speaks for itself, unless segments were dropped behind its back,
+    /// or it has no id and none of its segments, whose own disk may be away.
     pub(super) fn doubt_backup(&self, path: &Path, found: Option<&Self>) -> io::Result<()> {
         let is_noted = self.path.join(BACKUPS_NOTED).try_exists()?
             || self.path.join(note_of(path)?).try_exists()?;
         let is_current = |backup: &Self| {
             self.catalog.iter().all(|it| backup.has(it) || self.state(it) != SegmentState::Dropped)
         };
-        match is_noted || found.is_some_and(is_current) {
+        let is_bare = |backup: &Self| {
+            backup.backup_id.is_none()
+                && !backup.catalog.is_empty()
+                && backup.catalog.iter().all(|it| backup.state(it) == SegmentState::Missing)
+        };
+        match is_noted || found.is_some_and(|it| is_current(it) && !is_bare(it)) {
             true => Ok(()),
             false => durable::replace(path, UNCONFIRMED, ""),
         }
@@ -81,8 +87,7 @@ impl Folder {
     pub(super) fn require_no_other_backup(&self, path: &Path) -> Result<(), Error> {
         let noted = read_id(&self.path.join(note_of(path)?))?;
         let found = read_id(&path.join(BACKUP_ID))?;
-        let is_whole = found.is_none() || found == read_id(&path.join(FOLDER).join(SEGMENTS_ID))?;
-        match is_whole && (noted.is_none() || noted == found) {
+        match has_matching_ids(path)? && (noted.is_none() || noted == found) {
             true => Ok(()),
             false => Err(Error::OtherBackup(path.to_owned())),
         }
@@ -136,6 +141,14 @@ impl Folder {
         }
     }
 
+    /// Fails if this is a backup, and its segments do not repeat its id.
+    pub(super) fn require_matching_ids(&self) -> Result<(), Error> {
+        match has_matching_ids(&self.path)? {
+            true => Ok(()),
+            false => Err(Error::BackupIdsDiffer(self.path.clone())),
+        }
+    }
+
     /// A backup's id repeats the deployment's, which alone has no checksum in the live file.
     pub(super) fn fits(&self, backup_id: &str) -> bool {
         backup_id.split('-').next() == Some(&hex::encode(&self.deployment))
@@ -145,6 +158,11 @@ impl Folder {
 /// Call this only for a history that has just been created.
 pub(crate) fn mark_backups_noted(history: &Path) -> io::Result<()> {
     durable::replace(history, BACKUPS_NOTED, "")
+}
+
+fn has_matching_ids(backup: &Path) -> io::Result<bool> {
+    let id = read_id(&backup.join(BACKUP_ID))?;
+    Ok(id.is_none() || id == read_id(&backup.join(FOLDER).join(SEGMENTS_ID))?)
 }
 
 fn names_with(part: &str, folder: &Path) -> io::Result<impl Iterator<Item = String>> {

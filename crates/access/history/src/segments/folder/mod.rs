@@ -134,6 +134,7 @@ impl Folder {
     /// if any row of the live file is damaged or missing, or a daily statement is.
     pub fn verify(&self, period: Period) -> Result<Vec<SegmentReport>, Error> {
         self.verify_live_file()?.require_sound_id()?;
+        self.require_matching_ids()?;
         daily::verify(&self.path)?;
         self.overlapping(period).map(|it| Ok(report(it, self.verified_state(it)?))).collect()
     }
