@@ -151,6 +151,12 @@ impl Writer {
         self.number_from(Some(own.max(heard)).filter(|now| *now > stored).unwrap_or(skipped));
     }
 
+    /// Simulates a small disk. `measure` gets the path of the write-ahead log.
+    #[cfg(feature = "faults")]
+    pub fn measure_free_bytes_with(&mut self, measure: fn(&Path) -> std::io::Result<u64>) {
+        self.checkpointer.free_bytes = measure;
+    }
+
     /// A handle for reading, from any number of threads.
     pub fn history(&self) -> History {
         self.history.clone()
@@ -441,25 +447,6 @@ fn require_deployment(database: &Connection, deployment: &Deployment) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_log_does_not_fill_a_small_disk_and_one_that_has_is_emptied() {
-        const ROOM: u64 = 1 << 20;
-        let (folder, deployment) = (tempfile::tempdir().unwrap(), fixtures::deployment(1));
-        let mut writer = Writer::open(folder.path(), &deployment).unwrap();
-        let log = || folder.path().join("history.sqlite-wal").metadata().unwrap().len();
-        let store = |it: &mut Writer| it.store_end(LedgerId::VENUE, Height(1), Stamp(1)).unwrap();
-        (0..50).for_each(|_| store(&mut writer));
-        assert!(log() > ROOM);
-
-        writer.checkpointer.free_bytes = |log| Ok(ROOM.saturating_sub(log.metadata()?.len()));
-        writer.seal_some(Sealing { every: Span::hours(1), entries: 1_000 }).unwrap();
-        assert_eq!(log(), 0);
-        for _ in 0..50 {
-            store(&mut writer);
-            assert!(log() < ROOM / 2, "{}", log());
-        }
-    }
 
     #[test]
     fn a_history_opens_again_while_a_starting_child_still_shares_its_lock_file() {

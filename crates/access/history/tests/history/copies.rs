@@ -466,3 +466,21 @@ fn a_stopped_history_on_a_full_disk_can_drop_segments() {
         .output();
     assert_eq!(states(&stopped), [Dropped; 4], "{child:?}");
 }
+
+#[test]
+fn the_log_does_not_fill_a_small_disk_and_one_that_has_is_emptied() {
+    const ROOM: u64 = 1 << 20;
+    let (folder, mut writer) = crate::open();
+    let log = || folder.path().join("history.sqlite-wal").metadata().unwrap().len();
+    let store = |it: &mut Writer| it.store_end(FERROW, Height(1), Stamp(1)).unwrap();
+    (0..50).for_each(|_| store(&mut writer));
+    assert!(log() > ROOM);
+
+    writer.measure_free_bytes_with(|log| Ok(ROOM.saturating_sub(log.metadata()?.len())));
+    writer.seal_some(every(10)).unwrap();
+    assert_eq!(log(), 0);
+    for _ in 0..50 {
+        store(&mut writer);
+        assert!(log() < ROOM / 2, "{}", log());
+    }
+}
