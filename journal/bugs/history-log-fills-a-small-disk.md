@@ -11,3 +11,5 @@
 **Cost.** Two system calls for each batch, and more checkpoints with under 1 GiB free. A running backup keeps the log from being emptied.
 
 **Test.** `the_log_does_not_fill_a_small_disk_and_one_that_has_is_emptied` in `crates/access/history/tests/history`.
+
+**Still open.** With half as much disk again, the conversion finishes and peaks at 1.34 times. With a quarter, the disk still fills, though the log is down to 1 MiB. The segments probably take the rest, since the live file shrinks only once all are sealed.
