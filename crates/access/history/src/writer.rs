@@ -141,6 +141,22 @@ impl Writer {
         self.id_floor = now.0;
     }
 
+    /// The same, given the gateway's clock and the newest stamp heard from the venue. If both are behind
+    /// what is stored, it skips ahead of that by the clock's time within the hour, which differs
+    /// between two starts from one backup.
+    pub fn number_from_clocks(&mut self, own: Stamp, heard: Stamp) {
+        let last_id = self.history.index().read().heads.last;
+        let stored = self.history.coverage(LedgerId::VENUE).stamp.max(Stamp(last_id));
+        let skipped = Stamp(stored.0 + own.0 % Span::hours(1).0);
+        self.number_from(Some(own.max(heard)).filter(|now| *now > stored).unwrap_or(skipped));
+    }
+
+    /// Simulates a small disk. `measure` gets the path of the write-ahead log.
+    #[cfg(feature = "faults")]
+    pub fn measure_free_bytes_with(&mut self, measure: fn(&Path) -> std::io::Result<u64>) {
+        self.checkpointer.free_bytes = measure;
+    }
+
     /// A handle for reading, from any number of threads.
     pub fn history(&self) -> History {
         self.history.clone()
@@ -183,6 +199,7 @@ impl Writer {
         records: &[(LedgerId, Record)],
         file_more: impl FnOnce(&mut Filer) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        self.checkpointer.make_room(&self.database, self.history.reading());
         let batch = self.database.transaction()?;
         let index = self.history.index().read();
         let (mut advanced, mut fresh) = (BTreeMap::new(), vec![]);
@@ -250,6 +267,7 @@ impl Writer {
         outlines: &[Outline],
     ) -> Result<(), Error> {
         self.sealer.cancel();
+        self.checkpointer.make_room(&self.database, self.history.reading());
         let (batch, index) = (self.database.transaction()?, self.history.index().read());
         let (before, store) = (&index.ledgers[ledger.index()], self.history.store(&batch));
         let Fork { kept, sure } = fork::find(&store, &index, ledger, restores, outlines)?;
@@ -293,6 +311,7 @@ impl Writer {
     }
 
     fn step_sealing(&mut self, rule: Sealing, wait: bool) -> Result<Left, Error> {
+        self.checkpointer.make_room(&self.database, self.history.reading());
         let left = self.sealer.step(&mut self.database, &self.history, rule, wait)?;
         match left {
             Left::Heads => self.save_heads(if wait { SAVING_ENTRIES } else { SAVED_PER_STEP })?,
