@@ -89,6 +89,8 @@ async fn every_certificate_is_gathered_by_the_leader_and_by_followers_that_have_
 async fn forged_early_and_repeated_proofs_stay_out_of_the_log() {
     let (venue, home) = pair().await;
     home.run(&alice(), send_urgent(1_499)).await;
+    // Until the follower has a certificate of that block, it would prove the first message apart.
+    pass(1_000).await;
     let [first, second] = proofs(&home, VENUE, 0, 1_500).await.try_into().unwrap();
     let (mut altered, mut unsigned) = (first.clone(), first.clone());
     altered.run.messages[7] = Payload(b"forged".to_vec().into());
