@@ -13,3 +13,5 @@
 **What failed on the way.** Taking `damaged-*` files back later was not built. The repaired log reuses their numbers and frees their neighbours, so it would need a second recovery that is safe against crashes.
 
 **Test.** `a_read_error_that_passes_costs_a_majority_nothing`, `nor_does_a_brief_one_in_the_file_of_holders` and `one_override_gives_up_a_majority_that_stays_unreadable`.
+
+**Still open.** A test of the fix showed that override on real processes. `holders` could be left in place and read again until there is a floor, which has not been tried. `a_long_read_error_in_the_file_of_holders_costs_no_override` is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** None. A copy at another path is still not compared with it. Nor is one whose log begins at a higher write number, as that of a folder from before an earlier wipe can.
 
 **Test.** `old_copies_do_not_end_the_wait_of_empty_disks` and `a_copy_is_still_old_after_starts_on_an_empty_disk_and_on_that_copy`.
+
+**Still open.** A test of the fix lost transfers by running `--found` on the lost folders before putting the copies back. Keeping the witness would end that, but a ledger that is begun again on purpose would then wait. Witnessing the founding write would miss any copy whose log has been purged. Neither has been tried.
+`old_copies_are_noticed_after_lost_folders_were_founded_again` is expected to fail.

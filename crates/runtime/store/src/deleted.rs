@@ -19,3 +19,11 @@ pub(crate) fn write_back(folder: &dyn Folder, name: &str, file: &dyn File) -> Re
     file.read_at(0, &mut bytes)?;
     Ok(folder.replace(name, &bytes)?)
 }
+
+/// Removes a file that is no longer needed, unless it is gone already.
+pub(crate) fn remove(folder: &dyn Folder, name: &str) -> std::io::Result<()> {
+    match folder.remove(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}

@@ -259,10 +259,18 @@ impl Store {
     pub async fn close(&self) -> Result<()> {
         let flushed = self.flush().await;
         self.shared.fail(Error::Closed);
-        self.writer.run(|_| ()).await;
-        self.janitor.run(|_| ()).await;
+        // This is the last chance for files that were deleted since the last write.
+        let kept =
+            self.writer.run(|writer| flushed.and_then(|()| writer.write_back_segments(0))).await;
+        let shared = self.shared.clone();
+        let kept = self.janitor.run(move |_| {
+            kept?;
+            let deleted = shared.snapshot().filter(|it| it.has_deleted_files(&*shared.folder));
+            deleted.map_or(Ok(()), |it| it.publish(&shared))
+        });
+        let kept = kept.await;
         self.shared.lock.lock().take();
-        flushed
+        kept
     }
 
     /// Closes, and withdraws the witness. The next [`open`](Self::open) is in doubt.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use host::{File, Folder, Random};
 
 use crate::segment::Segment;
-use crate::{Options, Result};
+use crate::{Options, Result, deleted};
 
 /// Files that hold nothing, and are removed at start-up.
 pub(crate) const BLANK_PREFIX: &str = "blank-";
@@ -54,12 +54,13 @@ impl Janitor {
         let name = Segment::name(segment.number);
         let full_size = segment.capacity >= self.options.segment_bytes_max;
         let being_read = Arc::strong_count(&segment) > 1;
-        if full_size && !being_read && self.blanks.len() < BLANKS_MAX {
+        let is_there = !deleted::is_deleted(&*self.folder, &name);
+        if is_there && full_size && !being_read && self.blanks.len() < BLANKS_MAX {
             let blank = blank_name(segment.number);
             self.folder.rename(&name, &blank)?;
             self.blanks.push(blank);
         } else {
-            self.folder.remove(&name)?;
+            deleted::remove(&*self.folder, &name)?;
         }
         Ok(self.folder.sync()?)
     }

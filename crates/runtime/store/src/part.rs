@@ -12,7 +12,7 @@ use host::{File, Folder, Worker};
 
 use crate::janitor::Janitor;
 use crate::shared::Shared;
-use crate::{Error, Packed, Result};
+use crate::{Error, Packed, Result, deleted};
 
 const PREFIX: &str = "snapshot-part-";
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
@@ -236,7 +236,7 @@ impl Drop for Hold {
         let (shared, name) = (self.shared.clone(), name(self.number));
         self.janitor.submit(move |_| {
             if let Some(shared) = shared.upgrade() {
-                drop(shared.guard(|| Ok(shared.folder.remove(&name)?)));
+                drop(shared.guard(|| Ok(deleted::remove(&*shared.folder, &name)?)));
             }
         });
     }

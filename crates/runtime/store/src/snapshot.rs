@@ -117,15 +117,6 @@ impl Snapshot {
         parts.chain([NAME]).any(|name| is_deleted(folder, name))
     }
 
-    /// Writes back those of the installed snapshot. Blocks.
-    pub(crate) fn write_back_deleted(&self, shared: &Shared) -> Result<()> {
-        let (folder, parts) = (&*shared.folder, self.parts().iter().map(Part::chunks));
-        for part in parts.filter(|part| is_deleted(folder, &part.name)) {
-            write_back(folder, &part.name, &*part.file)?;
-        }
-        self.publish(shared)
-    }
-
     /// Durably makes this the snapshot of the folder that holds its parts. Blocks.
     pub(crate) fn publish(&self, shared: &Shared) -> Result<()> {
         let list = |part: &Part| {
@@ -134,6 +125,10 @@ impl Snapshot {
         };
         let parts = Vec::from_iter(self.parts().iter().map(list));
         // The parts' names must be on disk before anything lists them.
+        let (folder, files) = (&*shared.folder, self.parts().iter().map(Part::chunks));
+        for part in files.filter(|part| is_deleted(folder, &part.name)) {
+            write_back(folder, &part.name, &*part.file)?;
+        }
         shared.folder.sync()?;
         Ok(shared.folder.replace(NAME, &seal(FORMAT, &(self.header(), parts)))?)
     }

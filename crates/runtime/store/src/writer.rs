@@ -153,12 +153,17 @@ impl Writer {
     }
 
     fn write_back_deleted(&mut self) -> Result<()> {
-        let (shared, now) = (self.shared.clone(), self.shared.clock.boot_micros());
-        let (folder, mut first) = (&*shared.folder, self.segments.len() - 1);
+        let (now, mut first) = (self.shared.clock.boot_micros(), self.segments.len() - 1);
         if now.saturating_sub(self.checked_at) >= FULL_CHECK_GAP_MICROS {
             (self.checked_at, first) = (now, 0);
             self.write_back_snapshot();
         }
+        self.write_back_segments(first)
+    }
+
+    /// Those that have been deleted, from the one in place `first` on.
+    pub(crate) fn write_back_segments(&mut self, first: usize) -> Result<()> {
+        let folder = &*self.shared.folder;
         for Used { segment, .. } in self.segments.range_mut(first..) {
             let name = Segment::name(segment.number);
             if is_deleted(folder, &name) {
@@ -175,7 +180,7 @@ impl Writer {
         if shared.snapshot().is_some_and(|it| it.has_deleted_files(&*shared.folder)) {
             self.janitor.submit(move |_| {
                 let Some(snapshot) = shared.snapshot() else { return };
-                drop(shared.guard(|| snapshot.write_back_deleted(&shared)));
+                drop(shared.guard(|| snapshot.publish(&shared)));
             });
         }
     }

@@ -241,3 +241,32 @@ async fn old_copies_do_not_end_the_wait_of_empty_disks() {
         group.assert_leaderless(&ALL).await;
     }
 }
+
+/// A known issue: a start gives that file up after 5 s, and its folder then counts as old.
+#[tokio::test(start_paused = true)]
+#[should_panic = "it needs an override"]
+async fn a_long_read_error_in_the_file_of_holders_costs_no_override() {
+    let (mut group, _) = stopped_group().await;
+    let files = fail_reads(&mut group, 3, "data/holders");
+    start_all(&mut group).await;
+    files.iter().for_each(|(machine, path)| machine.make_readable(path));
+    sleep(ms(10_000)).await;
+    assert!(group.leading(&ALL).is_some(), "it needs an override");
+}
+
+/// A known issue: founding forgets the witness, so that a ledger can be begun again.
+#[tokio::test(start_paused = true)]
+#[should_panic = "elected without an acknowledged block"]
+async fn old_copies_are_noticed_after_lost_folders_were_founded_again() {
+    let (mut group, _) = stopped_group().await;
+    let old = ALL.map(|seat| group.machine(seat).disk_image());
+    start_all(&mut group).await;
+    group.commit("saved").await;
+    for (seat, disk) in (0..).zip(&old) {
+        group.machine(seat).restore_disk(&Default::default());
+        group.found(seat).await.unwrap();
+        group.machine(seat).restore_disk(disk);
+    }
+    start_all(&mut group).await;
+    group.assert_leaderless(&ALL).await;
+}

@@ -285,3 +285,34 @@ async fn every_other_deleted_file_is_written_back_within_a_second() {
     machine.power_off();
     assert!(holds_everything(&open(&machine).await.0).await);
 }
+
+/// An open copy of `used_machine`, whose files have been deleted.
+async fn emptied_store() -> (Machine, Store) {
+    let machine = used_machine().await;
+    let host = machine.start();
+    let (store, _) = Store::open(&host, "data".as_ref(), Default::default()).await.unwrap();
+    store.verify().await.unwrap();
+    let folder = host.disk.folder("data".as_ref()).unwrap();
+    for name in folder.list().unwrap().iter().filter(|name| !name.starts_with("blank-")) {
+        folder.remove(name).unwrap();
+    }
+    (machine, store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_files_are_written_back_at_a_close() {
+    let (machine, store) = emptied_store().await;
+    store.close().await.unwrap();
+    assert!(holds_everything(&open(&machine).await.0).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_files_stop_no_snapshot_or_purge() {
+    let (machine, store) = emptied_store().await;
+    extend_snapshot(&store, id(1, 17), 1, b"st").await.unwrap();
+    store.purge(id(1, 17)).await.unwrap();
+    store.verify().await.unwrap();
+    store.touch().await.unwrap();
+    machine.power_off();
+    assert_eq!(snapshot_bytes(&open(&machine).await.0), b"test");
+}
