@@ -50,6 +50,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [One state machine for leadership](leadership.md)
 - [Rejoining with a disk that may be old](rejoining.md)
 - [A witness that outlives a run elsewhere](incarnations.md)
+- [Replicas that go back unnoticed, or lie](unnoticed-rollbacks.md)
 - [A replacement is an empty disk](replacing-a-replica.md)
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
@@ -133,6 +134,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Version 5 beside version 4, in one venue](version-5.md)
 - [A review of the tests and promises that version 5 changed](review-of-version-5.md)
 - [A second review of the tests and promises that version 5 changed](second-review-of-version-5.md)
+- [A third review, with the limits that stay](third-review-of-version-5.md)
 - [Can a command stop a ledger?](extreme-values.md)
 - [Rolling in a version of the rules](rolling-upgrades.md)
 - [Converting the venue while it trades](converting-while-trading.md)

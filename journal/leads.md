@@ -27,17 +27,16 @@ Replicas:
 
 - After a restart in a crash, the leader's first commit can wait about 0.8 s, probably for the cuts that five replicas write to one disk.
 - `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
-- One of 136 random topologies committed blocks and made no certificate. It did not repeat.
+- One of 136 random topologies committed blocks and made no certificate. It did not repeat. In simulation, none of 342 patterns of two-way cuts did so.
 - A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
 - A standby's list of replicas that are too old can go stale.
-- Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks, and missed a damaged `last-block.json` once.
+- Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
 - After a power cut at full size, every claim gets two events within a second or so. That has not been measured.
 - A busy leader whose answers about its status take over 0.5 s may hand over every 35 s. A wrong MTU on all five rotates leaders, ever more rarely.
 - A relay that starts a round trip of 300 ms from a ledger needs up to 2.6 s for its first proofs. A blocked client port on the venue's leader holds some past 2 s too.
 - With a fault at some leader every few seconds, on an overloaded machine, 1.2 to 2.6% of proofs took over 2 s.
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
-- Once, on an overloaded machine, the venue was not healthy 60 s after all five restarted. Slow disks can explain it: in simulation, syncs of up to 2.5 s took 17 to 97 s.
 - With syncs of 3 s, a handover's election often takes several rounds.
 
 Clients and tools:
