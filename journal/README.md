@@ -186,4 +186,5 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [An independent check of authenticators](review-authenticators.md)
 - [What became of the faults that were known at `708256d`](known-faults.md)
 - [The goals that are missed, and why](missed-goals.md)
+- [Where the pages contradicted each other](contradictions.md)
 - [Leads, and checks that are loose](leads.md)
