@@ -30,9 +30,9 @@ An independent reading of 0.3.0 found 29 contradictions: 20 about the core (C), 
 | E1 | Do programs of 0.2.0 keep working? | Ran in part | Its command line placed, cancelled and released. The changelog's exceptions were only read | runbook.md |
 | E2 | Do commands stay in order? | Read | Not one that is shed and resent | clients.md |
 | E3 | Is an amendment harmless twice? | Ran in part | Repeating one after a fill added nothing. That its refusal is unchecked was only read | clients.md |
-| E4 | Does a history delete anything by default? | Ran | Yes. The oldest of 1,500 unfilled orders gave `no_such_order` | gateway.md is yet to be corrected |
+| E4 | Does a history delete anything by default? | Ran | Yes. The oldest of 1,500 unfilled orders gave `no_such_order` | gateway.md corrected |
 | E5 | Does a silent subscriber's connection end? | Ran | After 60 s, except with version 2 at a replica | stream.md |
 | E6 | Does retiring a ledger charge 1%? | Ran | It charged $1,000 on $100,000, and nothing when the link was dark | runbook.md |
-| E7 | Do 10,000 TLS readers connect in 22 s or 8? | Read | [About 8 s](gateways-for-a-crowd.md), since the TLS library changed | gateway.md is yet to be corrected |
+| E7 | Do 10,000 TLS readers connect in 22 s or 8? | Read | [About 8 s](gateways-for-a-crowd.md), since the TLS library changed | gateway.md corrected |
 | E8 | Is a large account's preview whole? | Ran | Yes. It listed 1,501 orders | upgrading.md |
 | E9 | Does the audit check every promise? | Read | Only P1 to P6, with [exceptions](../docs/audit.md#what-it-does-not-check) | drills.md. The help of `audit` and `drill`, and so reference.md, still say "every promise" |

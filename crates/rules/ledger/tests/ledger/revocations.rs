@@ -159,7 +159,7 @@ fn a_strangers_revocations_leave_room_for_a_traders() {
     let (mut venue, _) = pair();
     let id = order(&mut venue, false).command.id();
     let made_up = |it: u64| OrderSecret(it.to_le_bytes()).revocation(id.deadline.after(Span(1)));
-    for orders in Vec::from_iter((0..1 << 17).map(made_up)).chunks(REVOCATIONS_MAX) {
+    for orders in Vec::from_iter((0..154_000).map(made_up)).chunks(REVOCATIONS_MAX) {
         _ = venue
             .run(&SecretKey::from_phrase("stranger"), Action::Revoke { orders: orders.into() });
     }
