@@ -35,7 +35,7 @@ pub async fn submit(
     services: Arc<Services>,
     call: Submission,
     cost: Span,
-    _question: OwnedSemaphorePermit,
+    _room: OwnedSemaphorePermit,
 ) {
     let Revocations { turn, pace } = &services.revocations;
     let Some(_turn) = turn.take(&call.reply.connection.caller, WAIT_MAX).await else {

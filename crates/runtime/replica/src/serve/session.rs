@@ -29,6 +29,13 @@ use crate::limits::{GREETING_TIME_MAX, IDLE_TIME_MAX, QUESTIONS_MAX};
 
 /// A question counts once more for each this many bytes.
 const QUESTION_BYTES: usize = 1 << 10;
+/// The revocations that may wait on a connection, counted as questions are. That is more than a leader
+/// takes while they wait, and under half of a gateway's room for cancels.
+const REVOCATIONS_WAITING_MAX: usize = 2_048;
+
+fn weight(bytes: usize) -> u32 {
+    1 + (bytes / QUESTION_BYTES) as u32
+}
 /// The leader's task admits this many commands in about a tenth of a millisecond.
 const SUBMISSIONS_MAX: usize = 64;
 
@@ -78,6 +85,7 @@ struct Session {
     connection: Arc<Connection>,
     services: Arc<Services>,
     questions: Arc<Semaphore>,
+    revocations: Arc<Semaphore>,
     streams: JoinSet<()>,
     by_call: BTreeMap<u64, AbortHandle>,
     building: Arc<tokio::sync::Mutex<()>>,
@@ -100,6 +108,7 @@ impl Session {
             connection,
             services,
             questions,
+            revocations: Arc::new(Semaphore::new(REVOCATIONS_WAITING_MAX)),
             streams,
             by_call,
             building: Arc::default(),
@@ -216,8 +225,13 @@ impl Session {
                     Action::Revoke { orders } if orders.len() <= REVOCATIONS_MAX => {
                         let cost = ledger::revocation_cost(orders, node.likely_stamp());
                         self.submit().await;
-                        let question = self.question(bytes).await;
-                        self.spawn(revocations::submit(services.clone(), call, cost, question));
+                        // Waiting here would hold up every caller of a gateway.
+                        match self.revocations.clone().try_acquire_many_owned(weight(bytes)) {
+                            Ok(room) => {
+                                self.spawn(revocations::submit(services.clone(), call, cost, room))
+                            }
+                            Err(_) => call.shed(),
+                        }
                     }
                     _ => self.commands.push(call),
                 }
@@ -331,8 +345,7 @@ impl Session {
 
     /// Waits until this connection may have one more question outstanding.
     async fn question(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let weight = 1 + (bytes / QUESTION_BYTES) as u32;
-        self.questions.clone().acquire_many_owned(weight).await.expect("it is never closed")
+        self.questions.clone().acquire_many_owned(weight(bytes)).await.expect("it is never closed")
     }
 
     /// Runs a stream until it is refused, unsubscribed, or loses its connection.

@@ -53,6 +53,20 @@ async fn a_leader_takes_a_flood_of_revocations_no_faster_than_they_expire_and_a_
     assert!((80_000.0..100_000.0).contains(&rate), "{rate}");
 }
 
+/// A gateway sends all its callers' commands on one connection.
+#[tokio::test(start_paused = true)]
+async fn revocations_that_wait_hold_up_no_other_call_on_their_connection() {
+    let venue = venue().await;
+    let shared = venue.connect(venue.leader().await).await;
+    let (ids, secrets) = orders(&venue, REVOCATIONS_MAX).await;
+    let orders = secrets.iter().map(|it| it.revocation(ids[0].deadline)).collect();
+    let revoke = Request::Submit(venue.sign(&alice(), Action::Revoke { orders }).await);
+    let _flood = Vec::from_iter((0..1_200).map(|_| shared.call(&revoke)));
+    let began = Instant::now();
+    assert!(matches!(shared.call(&Request::Status).await, Some(Response::Status(_))));
+    assert!(began.elapsed().as_millis() < 200, "{:?}", began.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_trader_revokes_through_a_gateway_that_a_stranger_floods_with_revocations() {
     let venue = venue().await;
