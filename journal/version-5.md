@@ -47,3 +47,34 @@ The host was busy during that pair: the machine's threads waited for it 330 and 
 
 In the two quiet pairs a lock's median rose by about 0.5 ms, an order's barely moved, and the p99s overlap. The earlier rise of 2 to 3 ms did not recur there, but two pairs cannot settle a small cost.
 In the busy pair the medians rose by 15 and 22 ms, which cannot be told apart from the host's effect.
+
+**The fixes to overload**, and all others up to 7d07c1c1, were compared in three more alternating pairs of release builds on 32 threads, with no warm-up.
+Each run played `cascade` and then the brief's `mass-breach`, both at full size, as `tidewater drill FILE --json | scripts/drill-figures`.
+`lagging-relays` was not run, for lack of time. All twelve drills passed, with clean audits and no missed seizure.
+
+| | 7ec0a142 | 7d07c1c1 |
+| --- | --- | --- |
+| The threads' wait for the host, both drills, s | 145, 19, 2 | 17, 4, 31 |
+| **`cascade`** | | |
+| Lock, median, ms | 31.5, 13.8, 13.6 | 15.3, 14.4, 15.9 |
+| Lock, p99, ms | 164, 162, 121 | 108, 51, 132 |
+| Order, median, ms | 28.2, 13.3, 13.0 | 14.5, 13.6, 15.0 |
+| Order, p99, ms | 369, 135, 95 | 91, 75, 96 |
+| Slowest seizure, ms | 1,188, 856, 893 | 922, 799, 889 |
+| Orders served, % | 99.97, 100, 100 | 100, 100, 100 |
+| Cores | 16.1, 15.8, 15.8 | 16.2, 16.3, 16.1 |
+| A replica's peak memory, MB | 1,702, 1,921, 1,910 | 1,880, 1,971, 1,883 |
+| **`mass-breach`** | | |
+| Lock, median, ms | 11.6, 10.8, 11.2 | 12.9, 11.2, 10.8 |
+| Lock, p99, s | 21.6, 21.6, 22.0 | 21.8, 21.6, 21.5 |
+| Order, median, ms | 10.3, 9.6, 9.6 | 10.6, 10.2, 9.7 |
+| Order, p99, ms | 49, 45, 44 | 57, 58, 64 |
+| Slowest seizure, ms (limit 10,000) | 5,243, 5,276, 5,243 | 5,243, 5,243, 5,243 |
+| Longest outage, ms (limit 1,000) | 32, 50, 58 | 82, 97, 69 |
+| Orders served, % | 82.0, 81.9, 81.8 | 81.9, 81.9, 81.9 |
+| Cores | 14.1, 14.2, 14.1 | 14.7, 14.1, 14.0 |
+| A replica's peak memory, MB | 1,871, 1,971, 2,044 | 1,847, 1,838, 1,914 |
+
+The host was busy during the first run of 7ec0a142. In the other two pairs `cascade`'s medians rose by 0.3 to 2.3 ms, most where the newer build waited longer for the host, so a small cost is still unsettled.
+In `mass-breach` an order's p99 rose by 9 to 20 ms and the longest outage by 11 to 50 ms. Neither figure's ranges overlap, and the cause was not traced.
+That drill stops the relays from the venue for 20 s, and sets no limit on locks or on the share served.
