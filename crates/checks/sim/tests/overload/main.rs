@@ -297,8 +297,9 @@ fn a_retired_ledgers_positions_are_closed_on_a_share() {
         let watched = watch(rig, 300).await;
         assert!(watched.count(|it| matches!(it, Event::Trade { .. })) > 1_000);
         // The results of its own seizures go first. Of the rest, its weight gives it two fifths.
-        let shares @ [results, closing, _, orders] = watched.shares_from(0);
-        assert!(results + closing >= 42 && orders >= 45, "{shares:?}");
+        let shares @ [_, closing, _, orders] = watched.shares_from(0);
+        let retiring = watched.share_from(0, |[results, closing, ..]| results + closing);
+        assert!(retiring >= 42 && orders >= 45, "{retiring}, of {shares:?}");
         assert!(100 * closing >= 39 * (closing + orders), "{shares:?}");
         watched.require_blocks(0..300, 6);
         watched.require_waits(WAIT_MAX);

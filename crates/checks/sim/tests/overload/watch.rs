@@ -106,10 +106,12 @@ impl Watched {
 
     /// Each kind's percentage of the 200 ms from `start`.
     pub fn shares_from(&self, start: u64) -> Steps {
-        std::array::from_fn(|kind| {
-            let steps = self.within(start..start + 200).map(|it| it[kind]).sum::<u32>();
-            (STEP * steps).as_millis() as u32 / 2
-        })
+        std::array::from_fn(|kind| self.share_from(start, |it| it[kind]))
+    }
+
+    /// The percentage of those 200 ms that these `steps` of each block took, rounded down.
+    pub fn share_from(&self, start: u64, steps: impl Fn(Steps) -> u32) -> u32 {
+        (STEP * self.within(start..start + 200).map(steps).sum::<u32>()).as_millis() as u32 / 2
     }
 
     pub fn count(&self, is_wanted: impl Fn(&Event) -> bool) -> usize {
