@@ -49,6 +49,7 @@ Clients and tools:
 
 ## Checks that are looser than the rule
 
+- A resumed audit asks for a seizure before expiry only from accounts in breach, since `may_keep_idle_claims` rests on a flag that is not saved.
 - The checker's `seized_only_what_is_owed` allows margin in any grace.
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.
 - The audit cannot be sure that a link which was dark before an election is awaited, so it allows either.
