@@ -59,9 +59,7 @@ changes! {
         AgentsTakeTheirOrders,
         /// A release or a move takes no later top-up, and a move whose lien ends is refused.
         MovesArrive,
-        /// A cancel bars no order that its own process signed later.
-        CancelsSpareLaterOrders,
-        /// A sub-account's agent cancels no relative's order by crossing it.
+        /// Neither an agent's order nor a leg cancels a relative's by crossing it.
         AgentsSpareRelatives,
 
         // Seizures.

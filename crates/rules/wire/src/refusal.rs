@@ -85,7 +85,9 @@ pub enum Refusal {
     OrderTooSmall { minimum: Usd },
     #[error("the price must be between {low} and {high}")]
     OutsideBand { low: Price, high: Price },
-    #[error("a post-only order would have filled at once; move its price")]
+    #[error(
+        "a post-only order would have filled at once, or an agent's would rest across a relative's; move its price"
+    )]
     WouldCross,
     #[error("a reduce-only order needs a position on the other side")]
     NothingToReduce,

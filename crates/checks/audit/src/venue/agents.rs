@@ -37,6 +37,10 @@ impl AgentsOrders {
         self.named.push(id);
     }
 
+    pub fn contains(&self, id: OrderId) -> bool {
+        self.signers.contains_key(&id)
+    }
+
     pub fn forget(&mut self, id: OrderId) {
         if let Some(signer) = self.signers.remove(&id) {
             self.by_signer.remove(&(signer, id));

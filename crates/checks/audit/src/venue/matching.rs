@@ -146,7 +146,15 @@ impl Venue {
         );
         // A close for a lapse passes over its account's own orders.
         let closing = self.block.closing.filter(|_| self.is_v3() && fill.kind == FillKind::Lapse);
-        while let Some(first) = self.orders.ahead_of(&order, closing.map(|(account, _)| account)) {
+        let sparing = self
+            .block
+            .last_taker
+            .filter(|_| fill.kind == FillKind::Order && self.block.taker_spares_relatives);
+        let passes = |owner| {
+            closing.is_some_and(|(account, _)| account == owner)
+                || sparing.is_some_and(|it| it != owner && crate::family::are_relatives(it, owner))
+        };
+        while let Some(first) = self.orders.ahead_of(&order, passes) {
             if self.set_aside_if_ended(first, out) {
                 continue;
             }
@@ -166,6 +174,8 @@ impl Venue {
         let is_void = open.is_some_and(|order| order.void);
         require!(out, !is_void, WrongMatch, "order {id} filled after it was cancelled");
         let is_held = open.is_some_and(|order| order.resting_at().is_none());
+        self.block.taker_spares_relatives = self.version >= Change::AgentsSpareRelatives.since()
+            && (is_held || self.agents.orders.contains(id) || self.orders.is_untold(id));
         // A stop that fires may be amended later in the block.
         let is_firing = is_held && self.is_v3();
         let (owner, asked) = match self.block.arrivals.taker(id).filter(|_| !is_firing) {

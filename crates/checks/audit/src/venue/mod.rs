@@ -214,6 +214,8 @@ struct Open {
     last_fee: Usd,
     /// The taker of the trade whose maker comes next, if it had an order.
     last_taker: Option<Key>,
+    /// Whether its order is, or may be, one that cannot cancel a relative's.
+    taker_spares_relatives: bool,
     arrivals: Arrivals,
     /// The orders that its commands placed or amended, while a link was awaited.
     incoming: BTreeSet<OrderId>,

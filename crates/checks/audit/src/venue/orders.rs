@@ -217,10 +217,10 @@ impl Orders {
 
     /// The first order in the queue that is neither void nor `passed_over`'s, if it is known to be
     /// ahead of a resting `order`.
-    pub fn ahead_of(&mut self, order: &Open, passed_over: Option<Key>) -> Option<OrderId> {
+    pub fn ahead_of(&mut self, order: &Open, passes: impl Fn(Key) -> bool) -> Option<OrderId> {
         let (price, turn) = order.place()?;
         loop {
-            let (first, id) = self.first_open(order.market, order.side, passed_over)?;
+            let (first, id) = self.first_open(order.market, order.side, &passes)?;
             if !(first.0 < price || first.1 < turn && turn > self.untimed) {
                 return None;
             }
@@ -259,7 +259,7 @@ impl Orders {
     fn best_open(&mut self, market: MarketId, side: Side) -> Option<(Price, OrderId)> {
         let ((mut best, _), mut id) = self.queue(market, side)?.first()?;
         if slot(&mut self.heads, market.index())[side as usize] != Some((id, self.voidings)) {
-            ((best, _), id) = self.first_open(market, side, None)?;
+            ((best, _), id) = self.first_open(market, side, |_| false)?;
             self.heads[market.index()][side as usize] = Some((id, self.voidings));
         }
         Some((Price(rank(side, best)), id))
@@ -270,14 +270,14 @@ impl Orders {
         &mut self,
         market: MarketId,
         side: Side,
-        passed_over: Option<Key>,
+        passes: impl Fn(Key) -> bool,
     ) -> Option<Entry> {
         let queue = &mut self.queues.get_mut(market.index())?[side as usize];
         let mut passed = vec![];
         while let Some(entry @ (_, id)) = queue.first() {
             let it = marked(&self.voided, self.open[&id]);
             let is_open = !it.void && !self.set_aside.contains(&id);
-            if is_open && Some(it.account) != passed_over {
+            if is_open && !passes(it.account) {
                 break;
             }
             passed.extend(is_open.then_some(entry));

@@ -35,6 +35,10 @@ impl AgentsOrders {
         self.signers.contains_key(&id)
     }
 
+    pub fn agent_of(&self, id: OrderId) -> Option<Key> {
+        self.signers.get(&id).map(|(agent, _)| *agent)
+    }
+
     pub fn set(&mut self, id: OrderId, agent: Key) {
         self.forget(id);
         self.signers.insert(id, (agent, self.epoch));

@@ -19,6 +19,7 @@ use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
 use super::incoming::placed;
 use super::matching::Taken;
 use super::options::Sequel;
+use super::own_orders::Sender;
 use super::replacing::Markets;
 use super::requests::{Edit, Incoming, Requests, Source};
 use super::scratch::KEPT_MAX;
@@ -111,6 +112,7 @@ pub(super) struct Admission<'a, 'b> {
     pub out: &'a mut Admitted,
     pub in_flight: InFlight,
     pub source: Source,
+    sender: Sender,
     /// The markets in which the current command replaces quotes.
     pub replacing: Markets,
     /// What backs its new risk, and what it is worth. No instruction changes those before it settles.
@@ -192,7 +194,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         round: &'a Round,
         out: &'a mut Admitted,
     ) -> Self {
-        let (in_flight, source, replacing, available, worth) = Default::default();
+        let (in_flight, source, sender, replacing, available, worth) = Default::default();
         let orders_before = owner.account.orders().len();
         Self {
             owner,
@@ -203,6 +205,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             out,
             in_flight,
             source,
+            sender,
             replacing,
             available,
             worth,
@@ -262,6 +265,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         command: &[Instruction],
     ) -> Answer {
         self.owner.fire_switch_if_due(self.context);
+        self.sender = self.sender_for(signer);
         match *instruction {
             Instruction::Place { order } => self.place(signer, order, Tags::default()),
             Instruction::PlaceWith { order, ref options } => {
@@ -462,6 +466,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             amends,
             grant,
             source: self.source,
+            sender: self.sender,
             progress: None,
         };
         self.out.requests.send(incoming, may_fill);

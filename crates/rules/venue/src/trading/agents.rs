@@ -9,6 +9,7 @@ use wire::{
 
 use super::admission::Admission;
 use super::deposits::check_deposit;
+use super::own_orders::Sender;
 use super::requests::{Requests, Source};
 use crate::budget::Budget;
 use crate::parts::{Shared, Traders};
@@ -93,6 +94,13 @@ impl Admission<'_, '_> {
     pub(super) fn notes_orders_of(&self, signer: &Key) -> bool {
         !signer.owns(&self.owner.account.key)
             && self.owner.shared.has(Change::AgentsTakeTheirOrders)
+    }
+
+    #[inline]
+    pub(super) fn sender_for(&self, signer: &Key) -> Sender {
+        let is_agent = !signer.owns(&self.owner.account.key)
+            && self.owner.shared.has(Change::AgentsSpareRelatives);
+        if is_agent { Sender::Agent(*signer) } else { Sender::Owner }
     }
 
     pub(super) fn note_amendment(&mut self, signer: &Key) {

@@ -122,6 +122,7 @@ impl Matcher<'_> {
         new: Ticket,
         resize: Resize,
         limit: Price,
+        own: OwnOrders,
         budget: &mut Budget,
     ) -> Result<Option<Running>, Halt> {
         let old = self.order(id, new.id).filter(|it| self.why_void(id, it).is_none());
@@ -138,7 +139,7 @@ impl Matcher<'_> {
         if may_be_short && !new.order.reduce_only {
             self.without_reserve(id, &old, |it| it.check_margin(id, &new.order, limit))?;
         }
-        let running = self.prepare(id, new, limit, Some(&old), OwnOrders::spared(), budget)?;
+        let running = self.prepare(id, new, limit, Some(&old), own, budget)?;
         self.close_order(id, &old);
         Ok(Some(running))
     }

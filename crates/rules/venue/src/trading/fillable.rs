@@ -53,7 +53,7 @@ impl Matcher<'_> {
             if !budget.step() {
                 return Err(self.out_of_steps(own.out_of_steps()));
             }
-            if !own.pass(maker, change) {
+            if !self.pass_own(own, taker.id, maker, change) {
                 self.remove_maker(&maker, &order, change)?;
             }
         }

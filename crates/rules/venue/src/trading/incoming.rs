@@ -119,12 +119,13 @@ impl Matcher<'_> {
         running: &mut Option<Running>,
         budget: &mut Budget,
     ) -> Result<InstructionResult, Halt> {
-        let Incoming { account, ticket, limit, amends, .. } = *incoming;
+        let Incoming { account, ticket, limit, amends, sender, .. } = *incoming;
+        let own = OwnOrders::spared(sender);
         let is_amendment = amends.is_some();
         let running = match running {
             Some(running) => running,
             None if let Some(resize) = amends => {
-                match self.replace(account, ticket, resize, limit, budget)? {
+                match self.replace(account, ticket, resize, limit, own, budget)? {
                     Some(it) => running.insert(it),
                     None => return Ok(placed(&ticket.with_size(Size::ZERO), &Taken::default())),
                 }
@@ -135,14 +136,7 @@ impl Matcher<'_> {
                 if let Some(order) = recorded.flatten() {
                     self.put_order(account, Some(&order), order.with_size(Size::ZERO));
                 }
-                running.insert(self.prepare(
-                    account,
-                    ticket,
-                    limit,
-                    None,
-                    OwnOrders::spared(),
-                    budget,
-                )?)
+                running.insert(self.prepare(account, ticket, limit, None, own, budget)?)
             }
         };
         let after = self.run(running, budget)?;
@@ -204,8 +198,10 @@ impl Matcher<'_> {
         }
         let taker = taker_for(account, &ticket, limit);
         // An amendment that would stop before its first fill is refused while its order is still there.
-        if (is_post_only || replaced.is_some()) && self.would_fill(&taker, &mut own, budget)? {
-            if is_post_only {
+        if is_post_only || replaced.is_some() {
+            if !self.would_fill(&taker, &mut own, budget)? {
+                own.require_none_stays()?;
+            } else if is_post_only {
                 return Err(Refusal::WouldCross.into());
             } else if budget.is_spent() {
                 return Err(self.out_of_steps(own.out_of_steps()));
@@ -234,6 +230,9 @@ impl Matcher<'_> {
         let filled = ticket.filled + taken.filled;
         let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };
         let waits = can_rest(&rest.order) && rest.order.size > Size::ZERO;
+        if waits && taken.stopped.is_none() {
+            taken.stopped = own.require_none_stays().err();
+        }
         if waits && taken.filled > Size::ZERO && taken.stopped.is_none() && !reduce_only {
             taken.stopped = self.check_margin(*account, &rest.order, *limit).err();
         }

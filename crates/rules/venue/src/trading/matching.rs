@@ -108,7 +108,7 @@ impl Matcher<'_> {
                     }
                     Err(refusal) => taken.stopped = Some(refusal),
                 },
-                Err(change) if own.pass(maker, change) => {}
+                Err(change) if self.pass_own(own, taker.id, maker, change) => {}
                 Err(change) => taken.stopped = self.remove_maker(&maker, &order, change).err(),
             }
             budget.spend(1);

@@ -11,6 +11,7 @@ use super::amendment::Resize;
 use super::incoming::Progress;
 use super::lookahead::Demand;
 use super::matcher::Matcher;
+use super::own_orders::Sender;
 use super::pass::{Job, Route};
 use crate::parts::{Shared, Traders};
 use crate::scopes::{AccountMut, Exchange};
@@ -61,6 +62,7 @@ pub(super) struct Incoming {
     /// The margin that was kept back for it.
     pub grant: Usd,
     pub source: Source,
+    pub sender: Sender,
     /// How far it had got when it was contested. It is always taken again, so a block's requests can be
     /// freed without reading them, which would fetch each from another core.
     pub progress: Option<ManuallyDrop<Box<Progress>>>,

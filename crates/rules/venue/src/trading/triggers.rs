@@ -242,6 +242,7 @@ impl Matcher<'_> {
         }
         let steps = (budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX);
         let is_sparing = self.shared.has(Change::OneCheckOfOrders);
+        let sender = self.sender_of_held(id, rest.id);
         let mut try_with = |own| {
             let mut makers = Budget::new(steps);
             let ran = self.run_fired(id, Ticket { order, ..*rest }, own, &mut makers);
@@ -249,10 +250,10 @@ impl Matcher<'_> {
             (ran, makers.is_spent())
         };
         // Its owner's orders must not keep it from the makers behind them, so those go if they use up its steps.
-        let ran = match is_sparing.then(|| try_with(OwnOrders::spared())) {
+        let ran = match is_sparing.then(|| try_with(OwnOrders::spared(sender))) {
             Some((ran, false)) => ran,
             Some((Ok(ran), true)) if ran.1.filled + ran.0.order.size > Size::ZERO => Ok(ran),
-            _ => try_with(OwnOrders::default()).0,
+            _ => try_with(OwnOrders::of(sender)).0,
         };
         match ran {
             Err(Halt::Contested) => unreachable!("stops fire while their market is alone"),

@@ -79,6 +79,70 @@ fn relatives_do_not_trade_with_each_other() {
     assert_eq!(desk.order_changes('P'), [OrderChange::SelfTrade]);
 }
 
+fn agent() -> Key {
+    SecretKey::from_phrase("agent").public()
+}
+
+/// `P` asks 100 and `S` 101, for one each. The agent trades for `accounts`.
+fn asks_and_an_agent(accounts: &[Key]) -> Desk {
+    let mut desk = usual();
+    desk.join(&[('P', USD, "100000"), ('S', USD, "100000")]);
+    open(&mut desk, sub(1), "1000");
+    for account in accounts {
+        let approval = Action::ApproveAgent { agent: agent(), life: Some(DAY) };
+        let is_parent = *account == key('P');
+        desk.run('P', if is_parent { approval } else { approval.on_behalf_of(*account) }).unwrap();
+    }
+    desk.place('P', limit(Sell, "1", "100")).unwrap();
+    desk.place('S', limit(Sell, "1", "101")).unwrap();
+    desk
+}
+
+fn by_agent(desk: &mut Desk, instruction: Instruction) -> Result<Placed, Refusal> {
+    let instructions = vec![instruction];
+    placed(desk.run_as(agent(), Action::Trade { account: Some(sub(1)), instructions }))
+}
+
+#[test]
+fn an_agent_fills_past_a_relatives_order_and_never_cancels_it() {
+    let mut desk = asks_and_an_agent(&[sub(1)]);
+    let bid = |size, price| Instruction::Place { order: limit(Buy, size, price) };
+    let resting = by_agent(&mut desk, bid("1", "99")).unwrap().0;
+    let quote =
+        NewOrder { kind: OrderKind::PostOnly { price: n("100") }, ..limit(Buy, "1", "100") };
+    let raise = Instruction::Amend { order: OrderRef::Id(resting), price: n("100"), size: n("1") };
+    for crossing in [bid("1", "100"), Instruction::Place { order: quote }, raise] {
+        assert_eq!(code(by_agent(&mut desk, crossing)), "would_cross");
+    }
+    assert_eq!(by_agent(&mut desk, bid("2", "101")).unwrap().1, n("1"));
+    assert_eq!([key('P'), sub(1)].map(|it| desk.account_of(it).orders.len()), [1, 1]);
+}
+
+#[test]
+fn neither_an_agents_stop_nor_a_leg_cancels_a_relatives_order() {
+    let stop =
+        NewOrder { trigger: Some(Trigger::Stop { mark: n("100.5") }), ..limit(Buy, "1", "101") };
+    let bracket = Bracket { stop_loss: Some(n("100.5")), take_profit: None, slippage: n("0.02") };
+    let options = OrderOptions { bracket: Some(bracket), ..OrderOptions::default() };
+    let entry = Instruction::PlaceWith { order: limit(Sell, "1", "99"), options };
+    for instruction in [Instruction::Place { order: stop }, entry] {
+        let mut desk = asks_and_an_agent(&[sub(1)]);
+        desk.place('S', limit(Buy, "1", "99")).unwrap();
+        by_agent(&mut desk, instruction).unwrap();
+        desk.mark("100.6");
+        desk.finish_work();
+        assert!(desk.account_of(key('S')).orders.iter().all(|it| it.order.side == Buy));
+        assert_eq!(desk.account_of(key('P')).orders.len(), 1);
+    }
+}
+
+#[test]
+fn an_agent_of_both_relatives_cancels_as_their_owner_would() {
+    let mut desk = asks_and_an_agent(&[sub(1), key('P')]);
+    by_agent(&mut desk, Instruction::Place { order: limit(Buy, "1", "100") }).unwrap();
+    assert_eq!(desk.order_changes('P'), [OrderChange::SelfTrade]);
+}
+
 #[test]
 fn cash_moves_only_between_open_relatives() {
     let mut desk = winner();
