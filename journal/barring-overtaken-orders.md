@@ -3,7 +3,7 @@
 An overloaded gateway or leader sheds an order and passes its cancel on. If the refusal is lost, the order is sent again and rests.
 A command does not say when it was signed, so the ledger cannot tell that copy from a new order.
 
-Only the last option was built.
+The last option was built, and a sequence number limits what it bars.
 
 | Option | Verdict |
 | --- | --- |

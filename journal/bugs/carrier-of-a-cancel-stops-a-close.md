@@ -8,8 +8,11 @@
 
 **Fix:** A gateway also gives the names that a cancel may call the order by. The leader checks the cancel against those, and its revocation covers them, so false ones bar nothing.
 
-**What is left.** The carrier can still stop an order that was signed after the cancel, if it opens risk or the cancel could have removed it. No command says when it was signed, so the venue gets the same bytes as when that order came first and was shed, and then it must not run. Deadlines do not tell, since lives differ. A sequence number would, but released clients send none. The order's receipt says `overloaded`, so it can be signed again, and each cancel must be carried before its deadline
+Each client also [counts its calls](../../docs/signing.md#counting-calls) in its request ids, and a cancel spares those after its own. The count is taken at the call, since signing finishes in any order.
+A cancel used to spare at most 64 orders, so a gateway could hide a close behind invented ones. It now spares any number, and pays for looking at them.
+
+**What is left.** No count compares two clients of one key, a released client's commands, or those signed in advance. The venue then gets the same bytes as when the order came first and was shed, and then it must not run. Deadlines do not tell, since lives differ. The order's receipt says `overloaded`, so it can be signed again, and each cancel must be carried before its deadline.
 
 **Cost:** Hashes for each shed close, and for each close that arrives while an order with a later deadline is barred.
 
-**Test:** `a_gateway_cannot_stop_a_close_with_a_cancel_of_something_else`. `a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all` is expected to fail.
+**Test:** `a_gateway_cannot_stop_a_close_with_a_cancel_of_something_else`, `a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all`, `a_cancel_bars_the_orders_called_before_it_and_one_signed_in_advance_bars_all`, and the libraries' tests of counting. `a_gateway_cannot_stop_the_close_of_a_client_that_counts_no_calls` is expected to fail.

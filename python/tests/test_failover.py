@@ -88,6 +88,18 @@ def test_no_order_overtakes_a_call_that_reads_first(gateway, call, sent):
     assert kinds(gateway) == [*sent, "place"]
 
 
+def test_request_ids_count_trades_in_the_order_of_their_calls(gateway):
+    with_a_market(gateway)
+
+    async def story():
+        async with AsyncClient(gateway.url, KEY, **LONG) as client:
+            await asyncio.gather(*map(client.trade, [BID, CANCEL, BID]))
+
+    asyncio.run(story())
+    numbers = [int(it["request"][:16], 16) for it in gateway.commands]
+    assert [it - numbers[0] for it in numbers] == [0, 1, 2]
+
+
 def test_an_order_does_not_wait_out_a_sleep(gateway, sleep):
     with_a_market(gateway)
     gateway.answers["/v1/ledgers/0/clock"] = lambda: sleep(30) or clock(30)()

@@ -8,7 +8,7 @@ import type { Gateways } from "./gateways.js";
 import type { SecretKey } from "./keys.js";
 import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
-import { newRequest } from "./revocations.js";
+import { countCall, newRequest } from "./revocations.js";
 import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
 import type { Sockets } from "./sockets.js";
 import { milliseconds, now } from "./time.js";
@@ -51,7 +51,12 @@ export class Commands {
     this.#orderDeadlineMs = milliseconds(orderDeadline);
   }
 
-  async sign(ledger: LedgerId, given: Action, expires = this.#expiry(given)): Promise<Signed> {
+  async sign(
+    ledger: LedgerId,
+    given: Action,
+    expires = this.#expiry(given),
+    start?: string,
+  ): Promise<Signed> {
     if (!this.key) throw new TypeError("this client has no key, so it can only read");
     requireSizeInRange(given);
     // The caller may change its own object while this call waits.
@@ -62,7 +67,7 @@ export class Commands {
       deployment: this.directory.deployment.id,
       ledger,
       signer: this.key.publicKey,
-      request: await newRequest(deadline),
+      request: await newRequest(deadline, start),
       deadline,
       action,
     });
@@ -70,7 +75,8 @@ export class Commands {
 
   execute(ledger: LedgerId, action: Action): Promise<Done> {
     const expires = this.#expiry(action);
-    return this.#start(ledger, this.sign(ledger, action, expires), expires);
+    const start = action.type === "trade" ? countCall() : undefined;
+    return this.#start(ledger, this.sign(ledger, action, expires, start), expires);
   }
 
   resend(signed: Signed): Promise<Done> {

@@ -18,6 +18,7 @@ const ORDERS_MAX = 256;
 const GATHER_MS = 5;
 
 let seed: string | undefined;
+let calls: bigint | undefined;
 
 function randomHex(bytes: number): string {
   return toHex(crypto.getRandomValues(new Uint8Array(bytes)));
@@ -28,9 +29,14 @@ async function secretOf(request: string): Promise<string> {
   return (await sha256(fromHex(seed + request.slice(0, 16), 40))).slice(0, 16);
 }
 
+/** The start of a request id that counts this call, which keeps an earlier cancel from barring it. */
+export function countCall(): string {
+  calls = (calls ?? BigInt(`0x${randomHex(8)}`) / 2n) + 1n;
+  return calls.toString(16).padStart(16, "0");
+}
+
 /** A request id that only this process can revoke. */
-export async function newRequest(deadline: number): Promise<string> {
-  const start = randomHex(8);
+export async function newRequest(deadline: number, start = randomHex(8)): Promise<string> {
   const hash = await sha256(secretBytes({ deadline, digest: await secretOf(start) }));
   return start + hash.slice(0, 16);
 }

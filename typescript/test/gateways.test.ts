@@ -170,3 +170,14 @@ test("a feed that misses an update resumes from its last mark", async (context) 
   const again = await eventually(() => gateway.requests.filter((it) => it.type === "subscribe")[1]);
   assert.deepEqual([blocks, again.resume], [[5], { sequence: 0, block: 7, stamp: 70 }]);
 });
+
+test("request ids count trades in the order of their calls", async (context) => {
+  const gateway = new StandIn();
+  const client = await gateway.client(context);
+  await Promise.all([ORDER, orders.cancelAll(), EXIT].map((it) => client.order(it)));
+  const numbers = gateway.commands.map((it) => BigInt(`0x${it.request.slice(0, 16)}`));
+  assert.deepEqual(
+    numbers.map((it) => it - numbers[0]!),
+    [0n, 1n, 2n],
+  );
+});

@@ -5,9 +5,12 @@ A call joins its ledger's line as it begins, and leaves it when its command is i
 
 import asyncio
 import itertools
+import os
+import secrets
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import cache
 
 from .errors import unsent
 from .loops import PerLoop
@@ -18,6 +21,12 @@ CANCELS_SHARE = 0.05
 """How much of its patience a cancel spends behind calls that wait for releases."""
 
 
+@cache
+def _counter(process: int) -> Iterator[int]:
+    """A forked process must not go on with its parent's count."""
+    return itertools.count(secrets.randbits(63))
+
+
 class Call:
     """A user's call that will send one command."""
 
@@ -25,6 +34,8 @@ class Call:
         self.began = uptime() if began is None else began
         """The `uptime()` from which its command's deadline counts."""
         self.line: _Line | None = None
+        self.number: int | None = None
+        """Its place among this process's calls, which keeps an earlier cancel from barring it."""
         self.only_cancels = self.opens_risk = False
 
     def leave(self) -> None:
@@ -138,6 +149,7 @@ class CallOrder:
     def join(self, call: Call, ledger: int | None) -> None:
         """Gives `call` a place, unless it has had one. `None` is any collateral ledger."""
         if call.line is None:
+            call.number = next(_counter(os.getpid()))
             self._lines.get()[VENUE if ledger == VENUE else None].join(call)
 
     @contextmanager

@@ -63,7 +63,9 @@ class Commands:
         self.child = account if key and account and is_parent(key.public, account) else None
         """The same, if it is the key's sub-account."""
 
-    async def sign(self, ledger: int, action: Json, called: float) -> Json:
+    async def sign(
+        self, ledger: int, action: Json, called: float, number: int | None = None
+    ) -> Json:
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
         if self.child:
@@ -79,7 +81,7 @@ class Commands:
             "deployment": deployment,
             "ledger": ledger,
             "signer": self._key.public,
-            "request": new_request(deadline),
+            "request": new_request(deadline, number),
             "deadline": deadline,
             "action": action,
         }
@@ -93,7 +95,8 @@ class Commands:
             expires = call.began + self._life_of(action) / 1e6
             await self.order.route(call, ledger, expires)
             gateway, asked = self._transport.url, uptime()
-            signed = await self.sign(ledger, action, call.began)
+            number = call.number if action.get("type") == "trade" else None
+            signed = await self.sign(ledger, action, call.began, number)
             if uptime() - asked > expires - call.began:
                 self._transport.leave(gateway)
             call.only_cancels = _only_cancels(action)

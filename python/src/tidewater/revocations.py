@@ -31,9 +31,9 @@ def _secret_of(request: str) -> bytes:
     return hashlib.sha256(_SEED + bytes.fromhex(request[:16])).digest()[:8]
 
 
-def new_request(deadline: int) -> str:
-    """A request id that only this process can revoke."""
-    start = secrets.token_hex(8)
+def new_request(deadline: int, number: int | None) -> str:
+    """A request id that only this process can revoke. It begins with any call's `number`."""
+    start = secrets.token_hex(8) if number is None else f"{number:016x}"
     return start + hashlib.sha256(secret_bytes(deadline, _secret_of(start))).hexdigest()[:16]
 
 

@@ -2,8 +2,17 @@
 //!
 //! It bars all that open risk, since no client resends those. A close or a stop is resent, so it is
 //! barred only by a cancel that could have removed it.
+//!
+//! It spares an order that the same client was asked for later. A client shows that by counting its
+//! calls, from a random start, in the first eight bytes of their request ids.
 
-use wire::{Command, Instruction, OrderName, OrderRef, OrderScope, RequestId, ShedOrder, Stamp};
+use wire::{
+    Command, DEADLINE_MAX, Instruction, OrderName, OrderRef, OrderScope, RequestId, ShedOrder,
+    Stamp,
+};
+
+/// More calls than a client makes in a cancel's life. A random id passes for one of them once in 2^38.
+const CALLS_AHEAD_MAX: u64 = 1 << 26;
 
 /// What one command cancels or changes.
 #[derive(Clone)]
@@ -35,9 +44,15 @@ impl Cancel {
         }
     }
 
-    /// A command never bars an earlier copy of itself.
+    /// A command never bars an earlier copy of itself. It takes orders that expired before it could
+    /// run, so that no later cancel looks at them again.
     pub fn bars(&self, ShedOrder { request, deadline, names }: &ShedOrder) -> bool {
+        if deadline.after(DEADLINE_MAX) < self.own.1 {
+            return true;
+        }
+        let calls_ahead = request.number().wrapping_sub(self.own.0.number());
         (*request, *deadline) != self.own
+            && !(1..CALLS_AHEAD_MAX).contains(&calls_ahead)
             && (names.is_empty() || self.targets.iter().any(|it| names.binary_search(it).is_ok()))
     }
 }

@@ -113,6 +113,13 @@ impl ShedOrder {
     }
 }
 
+impl RequestId {
+    /// Its first eight bytes, in which a client may count its calls.
+    pub fn number(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("an id is longer"))
+    }
+}
+
 impl OrderSecret {
     /// The request id that begins with `start`, for an order that this secret revokes.
     pub fn request(self, start: [u8; 8], deadline: Stamp) -> RequestId {

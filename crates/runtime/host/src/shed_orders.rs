@@ -10,8 +10,6 @@ use crate::share::Share;
 /// For all of a process's connections. It takes about 85 MB, and seconds of the worst overload to fill.
 const KEPT_MAX: usize = 1 << 19;
 const KEPT_ASSURED: usize = 64;
-/// The most orders that a cancel leaves, since the next one must look at them again.
-const SPARED_MAX: usize = 64;
 
 /// The start of a signer's key, and an order's place among the connection's commands.
 type Place = (u64, u64);
@@ -55,8 +53,8 @@ impl<T> ShedOrders<T> {
         self.places.push_back((place(signer, number), weight));
     }
 
-    /// Takes at `most` so many of the orders that came before the command of this `number`, newest first.
-    /// It leaves the newest few of those that the command does not bar.
+    /// Looks at the orders that came before the command of this `number`, newest first and at `most` so
+    /// many, and takes those that it `bars`.
     pub fn take_before(
         &mut self,
         signer: &[u8; 32],
@@ -65,12 +63,11 @@ impl<T> ShedOrders<T> {
         bars: impl Fn(&T) -> bool,
     ) -> Vec<T> {
         let earlier = self.orders.range(place(signer, 0)..place(signer, number));
-        let mut spared = 0..SPARED_MAX;
-        let barred = earlier.rev().filter(|(_, (_, it))| bars(it) || spared.next().is_none());
-        let newest = Vec::from_iter(barred.map_while(|(place, (weight, _))| {
+        let seen = earlier.rev().map_while(|(place, (weight, order))| {
             most = most.checked_sub(*weight)?;
-            Some(*place)
-        }));
+            Some(bars(order).then_some(*place))
+        });
+        let newest = Vec::from_iter(seen.flatten());
         let taken = newest.iter().filter_map(|it| Some(self.orders.remove(it)?.1)).collect();
         while let Some((_, held)) = self.places.pop_front_if(|it| !self.orders.contains_key(&it.0))
         {
@@ -95,7 +92,7 @@ fn a_cancel_takes_only_its_signers_earlier_orders_and_a_flood_displaces_only_its
     );
     assert!(flooder.take_before(&ann, 1, 9, |_| true).is_empty());
     assert_eq!(flooder.take_before(&ann, u64::MAX, 2, |_| true), [last, last - 1]);
-    assert_eq!(flooder.take_before(&ann, u64::MAX, 1, |_| false), [last - 2 - SPARED_MAX as u64]);
+    assert_eq!(flooder.take_before(&ann, u64::MAX, 99, |it| *it <= last - 100), [last - 100]);
 }
 
 #[test]

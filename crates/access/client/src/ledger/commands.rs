@@ -79,8 +79,8 @@ impl Ledger {
         key: &SecretKey,
         action: Action,
     ) -> Result<Done> {
-        let run = async |action| {
-            let signed = self.sign_as_of(called, key, action).await?;
+        let run = async |action, call| {
+            let signed = self.sign_as_of(called, call, key, action).await?;
             if self.uses_gateway() && !self.has_time(&signed.command) {
                 self.0.unsent.forget(&signed.command);
                 self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
@@ -92,12 +92,12 @@ impl Ledger {
             Refusal::PricesStale => matches!(action, Action::Report { .. }),
             _ => is_out_of_time(refusal) && !self.uses_gateway(),
         };
-        match run(action.clone()).await {
+        match run(action.clone(), self.count_call(&action)).await {
             Err(Error::Refused(refusal))
                 if is_cured_by_signing(&refusal)
                     && called.age(self.host()) < self.life_of(&action) =>
             {
-                run(action).await
+                run(action, None).await
             }
             result => result,
         }

@@ -5,6 +5,7 @@ mod leaving;
 mod numbers;
 mod outcomes;
 mod reports;
+mod requests;
 mod revocations;
 mod time;
 
@@ -56,7 +57,7 @@ struct Inner {
     /// Turns at asking what became of a command.
     inquiries: tokio::sync::Semaphore,
     revocations: revocations::Batches,
-    seed: Arc<revocations::Seed>,
+    requests: Arc<requests::Requests>,
     unsent: Arc<Unsent>,
 }
 
@@ -88,7 +89,7 @@ impl Ledger {
                 outbox: Outbox::default(),
                 inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
                 revocations: Default::default(),
-                seed: Arc::default(),
+                requests: Arc::default(),
                 unsent: Arc::default(),
             }),
             None,
@@ -116,7 +117,7 @@ impl Ledger {
                 outbox: Outbox::default(),
                 inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
                 revocations: Default::default(),
-                seed: self.0.seed.clone(),
+                requests: self.0.requests.clone(),
                 unsent: self.0.unsent.clone(),
             }),
             self.1.clone(),
@@ -195,15 +196,18 @@ impl Ledger {
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
     pub fn command(&self, signer: Key, action: Action, now: Stamp) -> Command {
-        let command = self.draft(signer, action, now);
+        self.note_unsent(self.draft(None, signer, action, now))
+    }
+
+    fn note_unsent(&self, command: Command) -> Command {
         self.0.unsent.add(&command);
         command
     }
 
-    fn draft(&self, signer: Key, action: Action, now: Stamp) -> Command {
+    fn draft(&self, call: Option<u64>, signer: Key, action: Action, now: Stamp) -> Command {
         let Dialer { deployment, ledger, .. } = self.redialer().dialer();
         let deadline = now.after(self.life_of(&action));
-        let request = self.new_request(&action, deadline);
+        let request = self.new_request(call, &action, deadline);
         Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
     }
 
@@ -220,15 +224,22 @@ impl Ledger {
     /// Signs `action` as a new command. Its deadline counts from this call, even if the ledger's
     /// clock cannot be read until an outage is over. A report is signed in the form that the venue takes.
     pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
-        self.sign_as_of(Called::now(self.host()), key, action).await
+        self.sign_as_of(Called::now(self.host()), None, key, action).await
     }
 
-    async fn sign_as_of(&self, called: Called, key: &SecretKey, action: Action) -> Result<Signed> {
+    async fn sign_as_of(
+        &self,
+        called: Called,
+        call: Option<u64>,
+        key: &SecretKey,
+        action: Action,
+    ) -> Result<Signed> {
         if let Action::Report { .. } = action {
             return Ok(Box::pin(self.report_as_of(called, key.public(), action)).await?.sign(key));
         }
         self.check_numbers(&action).await?;
-        Ok(self.command(key.public(), action, self.stamp_at(called).await?).sign(key))
+        let command = self.draft(call, key.public(), action, self.stamp_at(called).await?);
+        Ok(self.note_unsent(command).sign(key))
     }
 
     async fn stamp_at(&self, called: Called) -> Result<Stamp> {

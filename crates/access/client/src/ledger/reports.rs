@@ -60,7 +60,7 @@ impl Ledger {
     ) -> Result<Command> {
         let report = self.without_renamed(report).await?;
         let Seen { venue, at } = self.last_seen().await?;
-        let mut command = self.draft(signer, report, self.stamp_at(called).await?);
+        let mut command = self.draft(None, signer, report, self.stamp_at(called).await?);
         // Without an answer the new form could not get through, so the activation must wait.
         if let Some((version, echo)) = venue {
             let earlier = |stamp: u64, by| Stamp(stamp.saturating_sub(Span::from(by).0));

@@ -5,8 +5,8 @@
 //!
 //! That takes each order's secret, which a client derives from the start of its request id.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -44,10 +44,6 @@ type Lists = Result<Arc<[SignedRevocations]>>;
 /// An order, and its secret if the caller gave that.
 type Wanted = (CommandId, Option<OrderSecret>);
 
-/// What the secrets of a client's orders are derived from.
-#[derive(Default)]
-pub(super) struct Seed(OnceLock<[u8; 16]>);
-
 pub(super) struct Batches {
     newest: Mutex<Option<Batch>>,
     room: Arc<Semaphore>,
@@ -76,19 +72,6 @@ impl Default for Batches {
 }
 
 impl Ledger {
-    /// The secret of an order whose request id this client made.
-    pub fn secret_of(&self, request: RequestId) -> OrderSecret {
-        let seed = self.0.seed.0.get_or_init(|| self.host().random.bytes());
-        let hash = Hash::of(&[seed, &request.0[..8]]);
-        OrderSecret(*hash.0.first_chunk().expect("a hash is longer"))
-    }
-
-    pub(super) fn new_request(&self, action: &Action, deadline: Stamp) -> RequestId {
-        let random = RequestId(self.host().random.bytes());
-        let start = *random.0.first_chunk().expect("an id is longer");
-        if action.opens_risk() { self.secret_of(random).request(start, deadline) } else { random }
-    }
-
     /// Has the venue revoke `orders` by their `secrets`, and gives the signed lists that name any of them. An order that
     /// is in none has run, or could not be revoked in time. One of `replicas` signs, if any still serves.
     pub async fn revoke(
@@ -237,7 +220,7 @@ impl Ledger {
         let commands = [near, far].into_iter().filter(|it| !it.is_empty()).map(|orders| {
             let key = SecretKey::from_seed(self.host().random.bytes());
             self.forward_command(
-                self.draft(key.public(), Action::Revoke { orders }, now).sign(&key),
+                self.draft(None, key.public(), Action::Revoke { orders }, now).sign(&key),
             )
         });
         join_all(commands).await;

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
+use tidewater_client::overtaking::Cancel;
 use tidewater_client::{Client, Error, Ledger, Options};
 use tokio::time::{Instant, sleep};
 use wire::*;
@@ -550,4 +551,21 @@ async fn a_busy_trader_never_waits_for_names_and_still_learns_within_a_second_th
         sleep(50 * MS).await;
     }
     assert_eq!(sign().await.unwrap_err().code(), "unknown_market");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_bars_the_orders_called_before_it_and_one_signed_in_advance_bars_all() {
+    let replicas = Scripted::start().await;
+    let (venue, key) = (replicas.connect(Options::default()), trader());
+    let trade = |it| Action::Trade { account: None, instructions: vec![it] };
+    let kind = OrderKind::Market { slippage: Rate(0) };
+    let order =
+        trade(Instruction::Place { order: NewOrder::new(MarketId(0), Side::Buy, Size(1), kind) });
+    let cancel = trade(Instruction::CancelAll { market: None });
+    let in_advance = venue.sign(&key, cancel.clone()).await.unwrap();
+    join_all([order.clone(), cancel, order].map(|it| venue.execute(&key, it))).await;
+    let [before, cancel, after] = replicas.script().copies.clone().try_into().unwrap();
+    let orders = [before, after].map(|it| ShedOrder::of(&it.command).unwrap());
+    let barred_by = |it: Signed| orders.each_ref().map(|order| Cancel::of(&it.command).bars(order));
+    assert_eq!([cancel, in_advance].map(barred_by), [[true, false], [true, true]]);
 }

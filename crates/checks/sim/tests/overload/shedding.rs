@@ -301,14 +301,21 @@ fn a_cancel_that_fails_leaves_a_shed_order_for_the_next_to_bar() {
     });
 }
 
-/// Checks that a close runs after a gateway, which has held back an earlier `cancel`, says that it shed
-/// the close. The gateway tries the close's own names, and those that any cancel would match.
-fn runs_after_an_earlier(cancel: Instruction) {
+/// Checks that a close runs after a gateway, which has held back a `cancel`, says that it shed
+/// the close. The gateway tries the close's own names, and those that any cancel would match, and hides them
+/// behind a hundred other closes. The two request ids begin with the numbers of their `calls`.
+fn runs_after(cancel: Instruction, calls: [u64; 2]) {
     simulate(async move |rig, traders| {
         let actions = [cancel, taking(Sell, 1, true)].map(|it| (&traders[0], trade(1, it)));
-        let [cancel, close]: [Signed; 2] = rig.sign(actions).await.try_into().unwrap();
+        let mut signed = rig.sign(actions).await.into_iter();
+        let [cancel, close] = calls.map(|call| {
+            let mut command = signed.next().unwrap().command;
+            command.request.0[..8].copy_from_slice(&call.to_be_bytes());
+            command.sign(&traders[0])
+        });
         let own = ShedOrder::of(&close.command).unwrap();
-        for claim in [ShedOrder { names: vec![], ..own }, own] {
+        let others = (0..100).map(|it| ShedOrder { request: RequestId([it; 16]), ..own.clone() });
+        for claim in [ShedOrder { names: vec![], ..own }, own.clone()].into_iter().chain(others) {
             rig.venue.note_shed(&close.command.signer, claim);
         }
         rig.venue.submit(cancel).await.unwrap();
@@ -319,15 +326,23 @@ fn runs_after_an_earlier(cancel: Instruction) {
 
 #[test]
 fn a_gateway_cannot_stop_a_close_with_a_cancel_of_something_else() {
-    runs_after_an_earlier(Instruction::Cancel { order: OrderRef::Id(OrderId(1)) });
-    runs_after_an_earlier(Instruction::CancelGroup { group: GroupId(1) });
+    runs_after(Instruction::Cancel { order: OrderRef::Id(OrderId(1)) }, UNCOUNTED);
+    runs_after(Instruction::CancelGroup { group: GroupId(1) }, UNCOUNTED);
+}
+
+const UNCOUNTED: [u64; 2] = [1 << 40, 1 << 50];
+
+#[test]
+fn a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all() {
+    runs_after(CANCEL_ALL, [7, 8]);
+    runs_after(CANCEL_ALL, [u64::MAX, 1_000_000]);
 }
 
 /// A limit: `journal/bugs/carrier-of-a-cancel-stops-a-close.md`.
 #[test]
 #[should_panic = "the gateway stopped the close"]
-fn a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all() {
-    runs_after_an_earlier(CANCEL_ALL);
+fn a_gateway_cannot_stop_the_close_of_a_client_that_counts_no_calls() {
+    runs_after(CANCEL_ALL, UNCOUNTED);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The revocations begin that block. So once a cancel is acknowledged, no copy of such an order can run,
 //! whoever sends it and whoever leads.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 
 use client::overtaking::Cancel;
 use wire::*;
@@ -15,22 +15,30 @@ use crate::node::Node;
 pub struct Overtaken(Vec<Revocation>);
 
 impl Overtaken {
-    /// If a command has overtaken any orders, adds and counts those that could still run `now`.
+    /// If a command has overtaken any orders, adds those that could still run `now`. It counts them
+    /// together with those that it spared, since the next cancel must look at those again.
     pub fn add(
         &mut self,
         Ready { command, number, reply, .. }: &Ready,
         now: Stamp,
     ) -> Option<usize> {
         let (Command { signer, action, deadline, .. }, before) = (command.command(), self.0.len());
-        // Anyone can replay an old cancel.
-        (action.takes_orders_back() && *deadline >= now).then_some(())?;
+        // Anyone can replay an old cancel, or send one too early.
+        let can_run = (now..=now.after(DEADLINE_MAX)).contains(deadline);
+        (action.takes_orders_back() && can_run).then_some(())?;
         let cancel = LazyCell::new(|| Cancel::of(command.command()));
-        let bars = |it: &ShedOrder| cancel.bars(it);
+        let spared = Cell::new(0);
+        let bars = |it: &ShedOrder| {
+            let bars = it.deadline < now || cancel.bars(it);
+            spared.update(|count| count + usize::from(!bars));
+            bars
+        };
         let shed =
             reply.connection.shed.lock().take_before(&signer.0, *number, OVERTAKEN_MAX, bars);
         let live = shed.iter().filter(|it| it.deadline >= now);
         self.0.extend(live.map(|it| it.revocation(*signer)));
-        (!shed.is_empty()).then_some(self.0.len() - before)
+        (!shed.is_empty() || spared.get() >= REVOCATIONS_PER_STEP)
+            .then_some(self.0.len() - before + spared.get())
     }
 
     /// The commands that revoke them, in a block with this `stamp`.
