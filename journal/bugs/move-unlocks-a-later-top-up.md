@@ -8,6 +8,8 @@ Found by an independent test of lagging links.
 
 **Fix.** From version 5, such a request remembers what was added to its lien after it, less what the venue sent back, and leaves that much. Capping it at the claim on arrival was rejected: two waiting requests, or a seizure, would still eat into the top-up.
 
-**Cost.** A waiting request has a new stored form in version 5. While any wait, a block with locks looks through them, at most 10,000. The later top-up does count as margin, so more of the earlier units may go than with a prompt relay. The audit allows any amount for such a request, and does not check this rule.
+An independent test of that fix found that the top-up still counted as margin, so as many earlier units went in its place. It now comes off what is spare too.
 
-**Test.** `a_request_for_everything_takes_an_earlier_top_up_and_no_later_one`, `a_move_that_waits_leaves_every_top_up_that_came_meanwhile` and `a_later_top_up_that_is_sent_back_keeps_nothing_locked`.
+**Cost.** A waiting request has a new stored form in version 5. While any wait, a block with locks looks through them, at most 10,000. The audit allows any amount for such a request, and does not check this rule.
+
+**Test.** `a_later_top_up_makes_no_earlier_units_spare`, `a_request_for_everything_takes_an_earlier_top_up_and_no_later_one`, `a_move_that_waits_leaves_every_top_up_that_came_meanwhile` and `a_later_top_up_that_is_sent_back_keeps_nothing_locked`.

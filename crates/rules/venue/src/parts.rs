@@ -92,7 +92,8 @@ pub(crate) struct Queues {
     /// The legs that all open entries could yet open.
     #[borsh(skip)]
     pub reserved_legs: u32,
-    /// Whether stops that a disputed outage held up may still be waiting. [`stored`](crate::stored) saves it.
+    /// Whether stops that a disputed outage or an awaited link held up may still be waiting.
+    /// [`stored`](crate::stored) saves it.
     #[borsh(skip)]
     pub has_late_stops: bool,
     /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.

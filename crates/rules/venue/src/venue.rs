@@ -73,7 +73,8 @@ impl Rules for Venue {
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
-        let was_disputed = self.shared.permits().require_agreed_clocks().is_err();
+        let stops_waited =
+            !self.shared.permits().rely_on_links && self.shared.has(Change::OutagesNeedAgreement);
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -102,7 +103,7 @@ impl Rules for Venue {
         self.receive_all(context, inbox);
         self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
         let outcomes = self.with_chores(context, |it, context| {
-            it.judge_and_trade(context, (inbox, commands), reported, rechecked, was_disputed)
+            it.judge_and_trade(context, (inbox, commands), reported, rechecked, stops_waited)
         });
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
@@ -219,7 +220,7 @@ impl Venue {
         (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
         reported: Vec<Outcome>,
         rechecked: bool,
-        was_disputed: bool,
+        stops_waited: bool,
     ) -> Vec<Outcome> {
         self.run_task(Task::Revisits, |it, budget| {
             it.traders.revisit_watched(&it.shared, budget);
@@ -240,9 +241,9 @@ impl Venue {
             it.custody().write_down(context, prices, budget);
         });
         self.pause_if_unfinished(context);
-        self.traders.queues.has_late_stops |= was_disputed;
+        self.traders.queues.has_late_stops |= stops_waited;
         if self.shared.pause.is_none() {
-            if was_disputed && self.shared.has(Change::OutagesNeedAgreement) {
+            if stops_waited {
                 // The stops that waited would have fired before their owners were in breach.
                 self.fire_stops(context);
                 self.review_touched(context);

@@ -151,12 +151,12 @@ impl AccountRef<'_> {
         }
         let (required, engaged) = (self.withdrawal_margin(exposure), self.account.is_engaged());
         let recounted = self.credit_recounted_after(plan);
-        let (wanted, most) = match wanted {
-            Wanted::Spare => (None, left),
-            Wanted::Exactly(amount) => (Some(amount), left),
+        let (wanted, kept) = match wanted {
+            Wanted::Spare => (None, Amount::ZERO),
+            Wanted::Exactly(amount) => (Some(amount), Amount::ZERO),
             Wanted::SpareExcept(kept) => {
                 Refusal::unless(kept < left, "only a later top-up is left in the lien")?;
-                (None, left - kept)
+                (None, kept)
             }
         };
         let amount = match wanted {
@@ -169,8 +169,13 @@ impl AccountRef<'_> {
                     // A seizure that may be late is unconfirmed, so what is spare is not known yet.
                     return Err(Refusal::Backlogged);
                 }
+                let spare = self.spare_amount(&holdings, place, spare);
+                Refusal::unless(
+                    spare == Amount::ZERO || spare > kept,
+                    "only a later top-up is spare",
+                )?;
                 // Asking for the least there is makes the check below say why nothing is spare.
-                self.spare_amount(&holdings, place, spare).max(Amount(1)).min(most)
+                spare.max(kept + Amount(1)).min(left) - kept
             }
         };
         self.shared.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));

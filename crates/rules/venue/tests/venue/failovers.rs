@@ -88,6 +88,24 @@ fn an_order_stops_at_an_awaited_maker_and_cancels_it_only_once_its_link_is_dark(
 }
 
 #[test]
+fn a_stop_that_an_awaited_link_held_up_fires_before_liquidation() {
+    let mut desk = long_over_a_book();
+    let trigger = Some(Trigger::Stop { mark: n("96.5") });
+    desk.place('A', NewOrder { trigger, ..market_order(Sell, "1000") }).unwrap();
+    fail_over(&mut desk, PACE);
+    desk.mark("96");
+    desk.mark("92");
+    let is_liquidation =
+        |it: &Event| matches!(it, Event::Trade { kind: FillKind::Liquidation, .. });
+    desk.fresh = vec![true; 4];
+    for _ in 0..20 {
+        desk.tick();
+        assert!(!desk.events.iter().any(is_liquidation));
+    }
+    assert_eq!(desk.position('A'), Size::ZERO);
+}
+
+#[test]
 fn a_link_whose_relays_are_far_is_awaited_for_longer() {
     let mut desk = long_over_a_book();
     desk.mark("96");

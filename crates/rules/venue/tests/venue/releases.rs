@@ -92,6 +92,19 @@ fn a_request_for_everything_takes_an_earlier_top_up_and_no_later_one() {
 }
 
 #[test]
+fn a_later_top_up_makes_no_earlier_units_spare() {
+    let [alone, topped_up] = [None, Some("5")].map(|added| {
+        let (mut desk, lien) = long();
+        ask_at_home(&mut desk, lien, 0, None);
+        added.inspect(|it| desk.queue_top_up('A', lien, it, DAY));
+        desk.tick();
+        desk.dropped(lien)
+    });
+    assert!(alone > Amount::ZERO);
+    assert_eq!(topped_up, alone);
+}
+
+#[test]
 fn a_move_that_waits_leaves_every_top_up_that_came_meanwhile() {
     let mut desk = Desk::new();
     let lien = desk.lock('A', USD, "100");
