@@ -5,6 +5,7 @@ use wire::*;
 
 use super::Venue;
 use super::account::Held;
+use super::links::Lean;
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, wide};
@@ -106,7 +107,8 @@ impl Venue {
     ) {
         let is_lapse =
             matches!(change, ClaimChange::Lapsed | ClaimChange::WrittenOff | ClaimChange::Lost)
-                || change == ClaimChange::Seized && claim.stage == Stage::Lapsed;
+                || matches!(change, ClaimChange::Seized | ClaimChange::Released)
+                    && claim.stage == Stage::Lapsed;
         let used = match change {
             // A statement puts back claims that may have been used.
             ClaimChange::Locked if self.is_v3() && self.block.restated.is_empty() => {
@@ -119,6 +121,14 @@ impl Venue {
         if is_lapse && !self.is_v1() && used > Amount::ZERO && self.book(account).has_positions() {
             self.lapses.carry(account, self.lapsed_credit(claim.asset, used) + Wide(1));
             self.block.carrying.insert(account);
+        }
+        // In a grace the venue seizes used units first, and closes may have freed their credit already.
+        let freed = -self.lapses.carried(account);
+        if change == ClaimChange::Seized
+            && freed > Wide(0)
+            && self.is_excused(claim.lien, claim.expiry, Lean::Maybe)
+        {
+            self.lapses.carry(account, self.lapsed_credit(claim.asset, amount - used).min(freed));
         }
         if change == ClaimChange::Released {
             self.use_credit(account);

@@ -228,13 +228,17 @@ impl Venue {
     }
 
     /// The venue looks at each account that a block changes, and clears its margin to free if it
-    /// has no gap. Only an operation can change the terms after that look.
+    /// has no position or no gap. Only an operation can change the terms after that look.
     pub(super) fn clear_covered_lapses(&mut self, block: &Executed) {
         let carrying = std::mem::take(&mut self.block.carrying);
-        if !self.is_v3() || block.operations().next().is_some() {
-            return;
-        }
+        let is_last_look = self.is_v3() && block.operations().next().is_none();
         for account in carrying {
+            if !self.book(account).has_positions() {
+                self.lapses.forget(account);
+            }
+            if !is_last_look {
+                continue;
+            }
             self.let_unused_stand_in(account);
             let book = self.book(account);
             let is_sure = !self.has_price_in_doubt(book)
@@ -318,6 +322,7 @@ impl Venue {
         let left = (carried - freed + Wide(2)).max(carried.min(ZERO) + floor);
         if left != carried {
             self.lapses.carried.insert(account, left);
+            self.note_freed(account);
         }
     }
 

@@ -14,6 +14,7 @@ mod doubts;
 mod falls;
 mod fees;
 mod figures;
+mod freed;
 mod fund;
 mod funding;
 mod held;
@@ -67,6 +68,7 @@ use self::deferral::Breaches;
 use self::doubts::Doubts;
 use self::falls::Falls;
 use self::fees::Fees;
+use self::freed::FreedMargins;
 use self::funding::Premiums;
 use self::held::HeldSeizures;
 use self::lapses::{Lapses, Watch};
@@ -143,6 +145,8 @@ pub struct Venue {
     requests: Requests,
     #[borsh(skip)]
     unused: Unused,
+    #[borsh(skip)]
+    freed: FreedMargins,
     #[borsh(skip)]
     falls: Falls,
     #[borsh(skip)]
@@ -286,6 +290,7 @@ impl Venue {
             interruptions: Interruptions::founded(),
             requests: Requests::founded(),
             unused: Unused::default(),
+            freed: FreedMargins::default(),
             falls: Falls::default(),
             unreported: Unreported::default(),
             seals: Seals::default(),
@@ -326,6 +331,7 @@ impl Venue {
         self.watch_held(out);
         self.note_oldest_price();
         self.note_reports_of_old_prices();
+        self.follow_all_freed();
         self.clear_covered_lapses(block);
         self.follow_shortfalls(all, out);
         if !self.is_v1() {
@@ -418,6 +424,7 @@ impl Venue {
                     self.fees.allow_reset(account);
                     self.options.forget_groups(account);
                 }
+                self.follow_freed(account);
                 self.change_claim(account, claim, change, amount, out)
             }
             Event::Seizure { account, seizure, ref figures } => {
@@ -438,7 +445,10 @@ impl Venue {
             Event::Trade { market, side, price, size, kind, .. } => {
                 self.start_trade(market, side, size, price, kind, out)
             }
-            Event::Fill { account, ref fill } => self.fill(account, fill, earlier, out),
+            Event::Fill { account, ref fill } => {
+                self.follow_freed(account);
+                self.fill(account, fill, earlier, out)
+            }
             Event::Funding { market, rate, per_lot, per_contract, open } => {
                 self.accrue(out);
                 match per_contract.zip(open) {

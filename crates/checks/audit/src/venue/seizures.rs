@@ -50,6 +50,10 @@ impl Venue {
         }
         self.note_seizure_for_seals(account, &claim, &seizure);
         self.check_reason(account, &seizure, out);
+        if seizure.reason == SeizureReason::Release {
+            // If the debt takes the whole lien, nothing else shows the release.
+            self.use_credit(account);
+        }
         self.note_cause(account, &seizure);
         self.breaches.note_seizure(account, &seizure, self.now.stamp);
         self.patrol.steps += 1;

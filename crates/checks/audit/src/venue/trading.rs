@@ -267,8 +267,9 @@ impl Venue {
         if closed < size.abs() {
             book.keep_sums(world);
         }
-        if after == ZERO && !book.has_positions() {
-            self.lapses.forget(account);
+        if after == ZERO && !book.has_positions() && self.lapses.carried(account) != ZERO {
+            self.lapses.forget_freed(account);
+            self.block.carrying.insert(account);
         }
         self.funding_dust += dust * self.funding_rounding();
         self.proceeds.note_cash_change(account);

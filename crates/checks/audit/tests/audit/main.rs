@@ -9,6 +9,7 @@ mod falls;
 mod false_alarms;
 mod honest;
 mod losses;
+mod margin_to_free;
 mod membership;
 mod minimums;
 mod moves;
