@@ -17,11 +17,11 @@ fn long_on<const N: usize>(liens: [(AssetId, u64, u64); N]) -> (World, [LienId; 
 
 fn position(world: &mut World) -> Size {
     let long = trader("long").public();
-    let positions = world.tape.events(VENUE).filter_map(|event| match event {
+    let mut positions = world.tape.events(VENUE).filter_map(|event| match event {
         Event::Fill { account, fill } if *account == long => Some(fill.position),
         _ => None,
     });
-    positions.last().unwrap()
+    positions.next_back().unwrap()
 }
 
 /// A lapse has closed part of the position and left no gap. Its claim stays, as a seizure is unconfirmed.

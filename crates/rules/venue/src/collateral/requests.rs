@@ -195,6 +195,15 @@ impl Custody<'_> {
             true => Err(Refusal::ReleaseExpired),
             false => self.release(context, &owner, Release { lien, amount, seize_max }),
         };
+        // If the debt took the whole claim, no drop will tell the owner that its move is over.
+        let outcome = match (kind, outcome) {
+            (Kind::Move(_), Ok(Done::Released { amount: Amount::ZERO, .. }))
+                if self.shared.has(wire::Change::MovesArrive) =>
+            {
+                Err(Refusal::UnknownLien { lien })
+            }
+            (_, outcome) => outcome,
+        };
         // A repair makes the version unknown, and also ends every move.
         if let Kind::Move(deadline) = kind
             && context.peer(lien.ledger).is_some_and(|it| it.version >= Version::V4)

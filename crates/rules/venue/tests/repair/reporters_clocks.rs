@@ -590,3 +590,22 @@ fn a_switch_gets_missed_time_back_only_if_the_venues_clocks_are_set_right() {
         }
     }
 }
+
+/// A limit: the venue's blocks are those of a real stall that one reporter hides.
+#[test]
+#[should_panic = "the switch fired early"]
+fn a_switch_gets_missed_time_back_although_an_early_reporters_clock_is_wrong() {
+    const MISSED: i64 = 3 * HOUR / 2;
+    let mut scene = Scene::new();
+    scene.rest_under_a_switch();
+    scene.power_cut(Estimated, MISSED);
+    scene.relay();
+    scene.wait(60);
+    assert_eq!(scene.world.account(ANN).orders.len(), 1);
+    scene.world.venue.wait(Span::seconds(MISSED as u64));
+    scene.leads = [None; 3];
+    scene.wait(2);
+    scene.leads = [Some(0), Some(MISSED), None];
+    scene.wait(1);
+    assert_eq!(scene.world.account(ANN).orders.len(), 1, "the switch fired early");
+}

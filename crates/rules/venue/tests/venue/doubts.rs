@@ -451,3 +451,14 @@ fn a_breach_that_is_deep_only_without_the_benefit_of_the_doubt_waits_for_the_boo
     desk.tick();
     assert_eq!(desk.position('A'), n("0"));
 }
+
+#[test]
+fn a_collapse_that_is_confirmed_after_a_liens_expiry_is_paid_for_with_the_whole_claim() {
+    let mut desk = usual().with_long(FERRO, "40000", "800", minutes(50));
+    desk.report_marks(&["0.1"]);
+    desk.pass(minutes(51));
+    let (of, price) = (Priced::Market { market: BTC }, n("0.1"));
+    desk.operate(Operation::ConfirmPrice { of, price }).unwrap();
+    desk.pass(minutes(1));
+    assert!(desk.margin('B').balance >= n("39000"), "{:?}", desk.margin('B'));
+}

@@ -29,6 +29,7 @@ mod liens;
 mod losses;
 mod matcher;
 mod meddling;
+mod open_lapses;
 mod operators;
 mod order_options;
 mod orders;

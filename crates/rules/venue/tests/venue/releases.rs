@@ -74,7 +74,10 @@ fn a_move_that_seizures_leave_nothing_for_is_not_granted() {
     desk.inbox.push((lien.ledger, request));
     desk.mark("95");
     assert!(desk.sent.contains(&Message::MoveAnswered { lien, deadline, granted: false }));
-    assert_eq!((last_refusal(&desk), seized(&desk)[0]), (None, (lien, n("100"))));
+    assert_eq!(
+        (last_refusal(&desk), seized(&desk)[0]),
+        (Some(Refusal::UnknownLien { lien }), (lien, n("100")))
+    );
 }
 
 #[test]
@@ -240,4 +243,22 @@ fn rounding_up_to_a_whole_unit_takes_no_release_past_its_limit() {
     let (owed, limit) = (n("1000.001925"), n("1000"));
     assert_eq!(release(limit), Err(Refusal::SeizureTooLarge { owed, limit }));
     release(owed).unwrap();
+}
+
+#[test]
+fn a_move_whose_whole_claim_pays_a_debt_is_refused() {
+    for (version, is_told) in [(Version::V4, false), (Version::V5, true)] {
+        let mut desk = Desk::on(version, |_| {});
+        let (owner, lien) = (key('A'), desk.lock_for('A', USD, "10", minutes(60)));
+        desk.lock('A', USD, "100000");
+        desk.lose('A', 100);
+        let deadline = desk.height_in(minutes(1));
+        let request =
+            Message::MoveRequested { lien, owner, amount: None, deadline, seize_max: None };
+        desk.inbox.push((lien.ledger, request));
+        desk.tick();
+        assert!(desk.account('A').claims.iter().all(|it| it.lien != lien));
+        let refusal = Refusal::UnknownLien { lien };
+        assert_eq!(desk.sent.contains(&Message::ReleaseRefused { lien, owner, refusal }), is_told);
+    }
 }

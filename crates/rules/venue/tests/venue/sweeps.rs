@@ -505,3 +505,23 @@ fn a_long_sweep_seizes_no_loss_that_it_then_cancels() {
 fn a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves() {
     assert!(cash_after_a_loss_is_cut("4000") <= Usd::ZERO, "more was seized than was lost");
 }
+
+#[test]
+#[should_panic = "more was seized than was lost"]
+fn a_long_sweep_seizes_no_loss_that_it_then_cancels_from_an_account_with_a_lapse() {
+    let mut desk = usual().with_crowd(CROWD * 3, "120");
+    let lien = desk.lock_for('A', FERRO, "5000", minutes(46));
+    desk.join(&[('X', USD, "4500"), ('S', USD, "100000")]);
+    desk.cross('X', 'S', "300");
+    desk.cross_in(SOL, 'A', 'X', "100");
+    desk.wait(Span::seconds(16 * 60 - 2));
+    desk.allowance = 1;
+    desk.report_marks(&["60", "60"]);
+    (0..20).for_each(|_| desk.tick());
+    assert_eq!(desk.risk().pause, Some(Pause::Sweep));
+    desk.allowance = 64;
+    desk.finish_work();
+    let taken: Amount = seized(&desk).iter().filter(|it| it.0 == lien).map(|it| it.1).sum();
+    // These units pay its loss of 2,250.
+    assert!(taken <= n("2308"), "more was seized than was lost");
+}
