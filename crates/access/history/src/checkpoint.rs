@@ -87,7 +87,7 @@ impl Checkpointer {
     }
 }
 
-fn free_bytes(file: &Path) -> io::Result<u64> {
+pub(crate) fn free_bytes(file: &Path) -> io::Result<u64> {
     let disk = rustix::fs::statvfs(file)?;
     Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }

@@ -12,6 +12,7 @@ use super::item::{Item, digest_of, owner};
 use super::series::Series;
 use super::sort::Sorter;
 use crate::chain::{block_key, block_of};
+use crate::checkpoint::free_bytes;
 use crate::entry::Subject;
 use crate::extent::Extent;
 use crate::orders::index::names_in;
@@ -82,7 +83,7 @@ pub(super) fn build(
         ..Segment::default()
     };
     let draft = folder.join(DRAFT);
-    let sorter = Sorter::new(&draft)?;
+    let sorter = Sorter::new(&draft, free_bytes(folder)?)?;
     let mut builder = Builder { history, plan, cancelled, segment, sorter, sum: 0 };
     builder.add_entries()?;
     builder.add_proofs()?;
