@@ -196,6 +196,23 @@ fn a_restore_sets_a_remade_daily_statement_aside_and_no_backup_takes_it() {
 }
 
 #[test]
+#[should_panic(expected = "the day's first statement was replaced")]
+fn a_restore_from_a_second_backup_keeps_the_days_first_statement() {
+    let (data, _writer, _) = sealed();
+    let backups = ["at midnight", "at noon"].map(|statement| {
+        daily::save(&day(&data), statement.as_bytes()).unwrap();
+        backup_of(&data)
+    });
+    for backup in &backups {
+        folder(backup).restore(data.path(), None).unwrap();
+    }
+    let mut kept = data.path().join("backing").read_dir().unwrap();
+    assert!(kept.any(|it| fs::read(it.unwrap().path()).unwrap() == b"at midnight"));
+    let served = fs::read_to_string(day(&data)).unwrap();
+    assert_eq!(served, "at midnight", "the day's first statement was replaced");
+}
+
+#[test]
 fn a_restore_fails_if_the_folder_has_a_new_or_an_earlier_live_file() {
     let (data, mut writer, mut traffic) = sealed();
     let (earlier, (new, _)) = (copy_of(data.path()), crate::open());

@@ -132,3 +132,10 @@ fn a_receipt_whose_repair_nothing_has_kept_verifies_only_with_the_published_keys
         [false, false, true]
     );
 }
+
+#[test]
+#[should_panic(expected = "the deployment file is not enough")]
+fn a_receipt_from_after_a_repair_under_version_2_verifies_with_the_deployment_file() {
+    let (file, _) = receipt_after_a_repair_under(Version::V2);
+    assert!(file.verify(&deployment(1), None).is_ok(), "the deployment file is not enough");
+}

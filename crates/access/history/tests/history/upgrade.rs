@@ -152,15 +152,28 @@ fn a_converted_history_counts_a_gap_from_the_last_entry_before_it() {
     fresh.store(&[block(1, first), block(2, vec![]), block(3, vec![]), block(5, last)]).unwrap();
     assert!(stated(&fresh, 2).unwrap().contains(",fill,"));
 
+    let (_folder, converted) = converted_without_block_4();
+    assert_eq!(stated(&converted, 1).unwrap(), stated(&fresh, 1).unwrap());
+    let Err(Error::NotRecorded { start, end }) = stated(&converted, 2) else { panic!("a guess") };
+    assert_eq!([start, end], [Stamp(1_000_000), Stamp(5_000_000)]);
+}
+
+#[test]
+#[should_panic(expected = "a stored range is refused: NotRecorded")]
+fn a_converted_history_serves_a_range_that_ends_before_its_gap() {
+    let (_folder, converted) = converted_without_block_4();
+    let stated = text(converted.history().statement(ADA, seconds(0, 2), None));
+    assert!(stated.expect("a stored range is refused").contains(",fill,"));
+}
+
+fn converted_without_block_4() -> (tempfile::TempDir, Writer) {
     let folder = empty_of_format_1();
     let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
     old.execute_batch("UPDATE gaps SET after = 3").unwrap();
     add_fills_around_the_gap(&old);
     drop(old);
     let converted = Writer::open(folder.path(), &deployment(1)).unwrap();
-    assert_eq!(stated(&converted, 1).unwrap(), stated(&fresh, 1).unwrap());
-    let Err(Error::NotRecorded { start, end }) = stated(&converted, 2) else { panic!("a guess") };
-    assert_eq!([start, end], [Stamp(1_000_000), Stamp(5_000_000)]);
+    (folder, converted)
 }
 
 fn of_format_2() -> (tempfile::TempDir, Deployment, Key) {
@@ -198,15 +211,28 @@ fn a_client_id_that_was_reused_under_format_2_does_not_go_back() {
     assert_eq!(status(&writer), None);
 }
 
-/// Format 2 kept no trace of an unfilled order that it had forgotten.
-#[test]
-fn a_client_id_whose_newer_order_format_2_had_forgotten_names_the_older_as_partial() {
+fn converted_without_the_newer_order() -> (tempfile::TempDir, History, Key) {
     let (folder, deployment, trader) = of_format_2();
     // The newer order was cancelled unfilled, so only this log has it.
     let old = Connection::open(folder.path().join("history.sqlite")).unwrap();
     old.execute_batch("DELETE FROM order_log").unwrap();
     drop(old);
     let history = Writer::open(folder.path(), &deployment).unwrap().history();
+    (folder, history, trader)
+}
+
+#[test]
+#[should_panic(expected = "the id names the older order")]
+fn a_client_id_whose_newer_order_format_2_had_forgotten_does_not_name_the_older() {
+    let (_folder, history, trader) = converted_without_the_newer_order();
+    let status = history.order(trader, client_id(3)).unwrap().map(|it| it.status);
+    assert_ne!(status, Some(OrderStatus::Filled), "the id names the older order");
+}
+
+/// Format 2 kept no trace of an unfilled order that it had forgotten.
+#[test]
+fn a_client_id_whose_newer_order_format_2_had_forgotten_names_the_older_as_partial() {
+    let (_folder, history, trader) = converted_without_the_newer_order();
     let named = history.order(trader, client_id(3)).unwrap().unwrap();
     assert_eq!((named.status, named.partial), (OrderStatus::Filled, true));
     let by_id = history.order(trader, OrderRef::Id(named.id)).unwrap();

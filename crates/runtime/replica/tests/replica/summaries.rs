@@ -98,6 +98,17 @@ async fn a_history_catches_up_while_the_summaries_fit_and_is_then_told_of_its_ga
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the history has a gap: Refused(RecordsGone")]
+async fn a_history_catches_up_whole_however_long_it_was_away() {
+    let (group, mut blocks) = (cramped(Some(16 << 10)).await, vec![]);
+    while blocks.len() < 600 {
+        blocks.push(group.run(&alice(), breach()).await.block);
+    }
+    pass(50).await;
+    assert_eq!(breaches(&group, 0).await.expect("the history has a gap"), blocks);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restart_from_a_snapshot_that_is_older_than_every_record_leaves_no_gap() {
     let options = Options {
         records_bytes_max: 32 << 10,
