@@ -11,3 +11,5 @@ order, as `filled`.
 earlier orders would deny orders that filled. So an order from before the conversion is marked `partial` when it is asked for by client id, as one from before a gap is.
 
 **Test:** `a_client_id_whose_newer_order_format_2_had_forgotten_names_the_older_as_partial` in `history` tests the bound of this known limit.
+
+**Expected failure:** `a_client_id_whose_newer_order_format_2_had_forgotten_does_not_name_the_older`.

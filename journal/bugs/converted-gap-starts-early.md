@@ -10,3 +10,5 @@
 replicas have dropped those blocks, which are older than the gap's. Any later guess would state a range in which something may have moved, and a refusal is safe.
 
 **Test:** `a_converted_history_counts_a_gap_from_the_last_entry_before_it` in `history` tests the bound of this known limit.
+
+**Expected failure:** `a_converted_history_serves_a_range_that_ends_before_its_gap`.

@@ -16,3 +16,5 @@ is full. Histories have no keys, so the second would let any stranger stop a led
 **Test:** `a_history_catches_up_while_the_summaries_fit_and_is_then_told_of_its_gap` in `replica` tests the bound.
 
 **A known limit.** The ledgers' own state loses nothing.
+
+**Expected failure:** `a_history_catches_up_whole_however_long_it_was_away`.

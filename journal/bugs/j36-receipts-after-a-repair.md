@@ -19,3 +19,5 @@ grows by about a kilobyte with each repair.
 
 **A known limit:** Version 2 kept a repair's signatures only in whole records, and neither in its state, its summaries nor its history. Once those records have gone
 nothing has them, so such a receipt needs `--epoch` and `--link-keys`. `a_receipt_whose_repair_nothing_has_kept_verifies_only_with_the_published_keys` in `history` tests that.
+
+**Expected failure:** `a_receipt_from_after_a_repair_under_version_2_verifies_with_the_deployment_file`.
