@@ -5,9 +5,9 @@
 //! that starts from it knows that it may have lost blocks, and signs nothing until it is repaired.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,13 +16,13 @@ use consensus::standby::{CURRENT, LAST_BLOCK};
 use host::Host;
 use ledger::{CheckedBlock, Ledger, Rules};
 use serde::Serialize;
-use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use wire::{
     BlockInfo, Deployment, DeploymentId, Key, LedgerId, LogEntry, Query, ReplicaStatus, Role, View,
 };
 
 use crate::log_tail::{self, Tail};
+use crate::staging::{Staging, is_staging};
 use crate::{Error, Result, files, rehearsal};
 
 /// A running replica or standby may retire a file in the middle of a copy, which then looks damaged.
@@ -35,8 +35,6 @@ pub(crate) const STATUS_WAIT: Duration = Duration::from_secs(2);
 const SURVIVOR_WAIT: Duration = Duration::from_secs(4);
 /// How long the survivors may take to notice that their leader has gone.
 const LEADER_FORGOTTEN: Duration = Duration::from_secs(2);
-/// Begins the name of the folder in which a copy is made.
-const STAGING: &str = ".copy-";
 /// Without this file a folder holds no ledger, so a restore moves it into place last.
 const SNAPSHOT: &str = "snapshot";
 /// In a backup that may lack saved blocks or hold others, the reason.
@@ -44,7 +42,7 @@ const WARNING: &str = "warning.txt";
 
 /// A copy of a data folder under a temporary name, and the state that it leads to.
 struct Copy<R> {
-    folder: TempDir,
+    folder: Staging,
     state: Ledger<R>,
     /// Whether the source had been proved, and not written to since.
     was_proved: bool,
@@ -92,7 +90,6 @@ pub async fn take<R: Rules>(
     fs::rename(folder.path(), backup)
         .and_then(|()| cluster::files::sync_name(backup))
         .map_err(cluster::Error::io("write", backup))?;
-    drop(folder.keep());
     Ok(Taken { last: *state.last(), warning })
 }
 
@@ -181,8 +178,7 @@ fn require_backup<R: Rules>(backup: &Path, copy: &Copy<R>) -> Result<()> {
 
 /// Allows for what a new file system holds, and for the leftovers of a restore that was killed.
 fn require_empty(data: &Path) -> Result<()> {
-    let is_ignored =
-        |name: &OsStr| name == "lost+found" || name.to_string_lossy().starts_with(STAGING);
+    let is_ignored = |name: &OsStr| name == "lost+found" || is_staging(name);
     let mut entries = fs::read_dir(data).into_iter().flatten().flatten();
     match entries.all(|entry| is_ignored(&entry.file_name())) {
         true => Ok(()),
@@ -292,10 +288,7 @@ impl<R: Rules> Copy<R> {
         parent: &Path,
         demand: Demand<'_>,
     ) -> Result<Self> {
-        let private = Permissions::from_mode(0o700);
-        let folder =
-            tempfile::Builder::new().prefix(STAGING).permissions(private).tempdir_in(parent);
-        let folder = folder.map_err(cluster::Error::io("write in", parent))?;
+        let folder = Staging::create_in(parent).map_err(cluster::Error::io("write in", parent))?;
         let from = ledger_folder(source);
         // A standby that is running may name a later block by the time that its log has been copied.
         let (named, warning) =

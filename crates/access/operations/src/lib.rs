@@ -13,6 +13,7 @@ pub mod machine;
 pub mod proposal;
 pub mod rehearsal;
 pub mod repair;
+mod staging;
 
 pub use card::Card;
 pub use error::{Error, Result};
