@@ -26,6 +26,9 @@ The five disks are as a power cut before the block would have left them, so only
 - A ledger must start while its links are dark and with no standby, so silence would have to count as agreement.
 - A linked ledger that has seen lost messages already freezes the link, if its checkpoint contradicts what the ledger has sent.
 
+Take two runs with dark links and no standby. In one, A, B and C confirm a block that D and E never hear of, and then reboot with folders from before it. In the other, they lose power before it is proposed.
+Every disk, memory and linked ledger is then the same in both. The second must go on, since it has lost nothing, so the first does too.
+
 Such a check would still reveal many real cases sooner, so the limit could be narrower than it is. It cannot be removed.
 
 ## A replica that lies

@@ -13,4 +13,5 @@
 **Test.** `a_write_to_a_deleted_segment_completes_only_once_that_is_written_back` and `every_other_deleted_file_is_written_back_within_a_second`.
 
 **What a test of the fix found.** A deleted part stopped the replica when the next snapshot dropped it, and a replica with no leader wrote nothing back. A missing file is now no error to remove, and publishing a snapshot or closing the store writes files back.
-The tests are `deleted_files_stop_no_snapshot_or_purge` and `deleted_files_are_written_back_at_a_close`. A replica that is killed before its next write still loses them.
+The tests are `deleted_files_stop_no_snapshot_or_purge` and `deleted_files_are_written_back_at_a_close`.
+One that was killed still lost them, so a replica with no leader now looks each second: `replicas_with_no_leader_write_back_their_deleted_files`. A kill within that second is like a deletion just after the kill, and leaves a lost disk.

@@ -106,6 +106,7 @@ impl Supervisor {
                 () = node.outvoted.notified() => End::Outvoted,
                 () = service.given_up.notified() => End::GivenUp,
                 error = store.failed() => error.into(),
+                error = files::keep_while_idle(&node, &store) => error.into(),
                 () = serve(&mut *listener, &service) => unreachable!("serving never ends"),
                 end = self.take_part(&service, condition, overridden) => end.unwrap_or_else(End::from),
             };
@@ -269,7 +270,7 @@ async fn settle_floor(
         store::Condition::Sound { .. } => overridden,
         store::Condition::InDoubt(doubt) => {
             tracing::info!(%doubt, "in doubt");
-            read_errors::unless_passed(&service.store, rejoin::find_floor(service)).await?
+            read_errors::unless_passed(service, rejoin::find_floor(service)).await?
         }
     };
     if let Some(floor) = floor {

@@ -7,10 +7,19 @@ use std::io::ErrorKind;
 use host::{File, Folder};
 
 use crate::Result;
+use crate::segment::Segment;
+use crate::shared::Shared;
 
 /// Any other error, such as too many open files, says nothing about the name.
 pub(crate) fn is_deleted(folder: &dyn Folder, name: &str) -> bool {
     folder.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// Whether any file of the log or the snapshot has been deleted. Blocks.
+pub(crate) fn is_any_deleted(shared: &Shared) -> bool {
+    let (folder, segments) = (&*shared.folder, shared.segments.lock().clone());
+    segments.into_iter().any(|number| is_deleted(folder, &Segment::name(number)))
+        || shared.snapshot().is_some_and(|it| it.has_deleted_files(folder))
 }
 
 /// Durably makes `name` a copy of `file`. Blocks.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use host::{Host, Worker};
 use tokio::sync::oneshot;
 
+use crate::deleted::is_any_deleted;
 use crate::index::Source;
 use crate::janitor::Janitor;
 use crate::part::PartWriter;
@@ -182,6 +183,17 @@ impl Store {
         self.is_repair_postponed() && self.janitor.run(move |_| is_readable(&*folder)).await
     }
 
+    /// Writes back the files that have been deleted. Writes do that too, so only an idle store needs it.
+    pub async fn write_back_deleted(&self) -> Result<()> {
+        // Looking on the log's thread would hold up a vote on a slow disk.
+        let shared = self.shared.clone();
+        if self.is_repair_postponed() || !self.reader.run(move |()| is_any_deleted(&shared)).await {
+            return Ok(());
+        }
+        let shared = self.shared.clone();
+        self.writer.run(move |writer| shared.guard(|| writer.write_back_deleted())).await
+    }
+
     /// Completes when every earlier change has.
     pub fn flush(&self) -> Synced {
         self.synced(|_| Change::Nothing)
@@ -280,8 +292,9 @@ impl Store {
     }
 
     /// Declares that a folder in doubt begins anew, and need not hold what was witnessed before.
-    pub async fn forget_witnessed(&self) -> Result<()> {
-        self.writer.run(|writer| writer.witness.forget_doubted()).await
+    /// Any folder that takes its place still must.
+    pub async fn begin_anew(&self) -> Result<()> {
+        self.writer.run(|writer| writer.witness.excuse(&*writer.shared.folder)).await
     }
 
     /// Closes, and sets the snapshot aside. The next [`open`](Self::open) is in doubt, and does the

@@ -53,7 +53,7 @@ pub(crate) fn recover(
         witness.claim(&*host.disk, owner)?;
     }
     let testimony = witness.read()?;
-    let doubted = witness.read_doubted()?;
+    let doubted = witness.read_doubted(&*folder)?;
 
     let mut found = Found::survey(&*folder, testimony.map(|it| it.mark).or(doubted))?;
     if let OnLoss::Refuse { reaching } = on_loss {
@@ -88,6 +88,7 @@ pub(crate) fn recover(
         options,
         view: Mutex::new(view),
         mark: Mutex::new(mark.unwrap_or_default()),
+        segments: Mutex::default(),
         spare: Mutex::new(None),
         failure: watch::Sender::new(None),
         clock: host.clock.clone(),

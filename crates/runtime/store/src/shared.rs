@@ -19,6 +19,8 @@ pub(crate) struct Shared {
     pub(crate) view: Mutex<View>,
     /// The log's last synced write. It is locked while the next is made.
     pub(crate) mark: Mutex<Mark>,
+    /// The numbers of the segments in use, as of the last write.
+    pub(crate) segments: Mutex<Vec<u64>>,
     /// The next segment, once the janitor has it ready.
     pub(crate) spare: Mutex<Option<Segment>>,
     pub(crate) failure: watch::Sender<Option<Error>>,

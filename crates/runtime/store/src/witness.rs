@@ -4,7 +4,8 @@
 //! and when the machine reboots it is simply gone, which is just as safe.
 //!
 //! A store in doubt keeps its last witness under another name. That vouches for nothing, but still
-//! shows up the next old disk.
+//! shows up the next old disk. A folder that is founded again names the write that it is excused from
+//! holding, so any other folder must still hold it.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::{Error, Floor, Result};
 const FORMAT: Format = Format { magic: *b"TIDE-WIT", version: 1 };
 const NAME: &str = "witness";
 const DOUBTED_PREFIX: &str = "doubted-";
+/// In a data folder, a copy of the doubted witness that it was founded in spite of.
+const FOUNDED_AGAIN: &str = "founded-again";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Testimony {
@@ -69,9 +72,20 @@ impl Witness {
         self.read_file(&self.name)
     }
 
-    /// The last write that was witnessed before the store came into doubt.
-    pub(crate) fn read_doubted(&self) -> Result<Option<Mark>> {
-        Ok(self.read_file(&doubted(&self.name))?.map(|it| it.mark))
+    /// The last write that was witnessed before the store came into doubt, unless `data` is excused
+    /// from holding it.
+    pub(crate) fn read_doubted(&self, data: &dyn Folder) -> Result<Option<Mark>> {
+        let name = doubted(&self.name);
+        let Some(testimony) = self.read_file(&name)? else { return Ok(None) };
+        let is_excused = data.read(FOUNDED_AGAIN).ok().flatten() == self.folder.read(&name)?;
+        Ok((!is_excused).then_some(testimony.mark))
+    }
+
+    pub(crate) fn excuse(&self, data: &dyn Folder) -> Result<()> {
+        if let Some(witness) = self.folder.read(&doubted(&self.name))? {
+            data.replace(FOUNDED_AGAIN, &witness)?;
+        }
+        Ok(())
     }
 
     fn read_file(&self, name: &str) -> Result<Option<Testimony>> {
@@ -95,10 +109,6 @@ impl Witness {
         Ok(())
     }
 
-    pub(crate) fn forget_doubted(&self) -> Result<()> {
-        remove(&*self.folder, &doubted(&self.name))
-    }
-
     /// From the next [`update`](Self::update) on, testifies with this floor.
     pub(crate) fn vouch(&mut self, floor: Option<Floor>) -> Result<()> {
         let file = match self.file(&self.name)? {
@@ -115,7 +125,7 @@ impl Witness {
             file.write_at(0, &seal(FORMAT, &Testimony { mark, floor: *floor }))?;
         }
         if std::mem::take(&mut self.is_new) {
-            self.forget_doubted()?;
+            remove(&*self.folder, &doubted(&self.name))?;
         }
         Ok(())
     }

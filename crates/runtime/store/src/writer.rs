@@ -152,7 +152,7 @@ impl Writer {
         Ok(())
     }
 
-    fn write_back_deleted(&mut self) -> Result<()> {
+    pub(crate) fn write_back_deleted(&mut self) -> Result<()> {
         let (now, mut first) = (self.shared.clock.boot_micros(), self.segments.len() - 1);
         if now.saturating_sub(self.checked_at) >= FULL_CHECK_GAP_MICROS {
             (self.checked_at, first) = (now, 0);
@@ -224,6 +224,9 @@ impl Writer {
             let shared = self.shared.clone();
             self.janitor.submit(move |janitor| drop(shared.guard(|| janitor.retire(used.segment))));
         }
+        let mut numbers = self.shared.segments.lock();
+        numbers.clear();
+        numbers.extend(self.segments.iter().map(|used| used.segment.number));
     }
 
     fn segment(&self) -> &Arc<Segment> {

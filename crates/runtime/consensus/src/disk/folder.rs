@@ -46,7 +46,7 @@ pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(),
         let part = host.worker("snapshot", ()).run(move |()| files.write_part(&genesis)).await?;
         store.install_snapshot(Snapshot::new(header, vec![part])).await?;
         if store.loss().is_some() {
-            store.forget_witnessed().await?;
+            store.begin_anew().await?;
         }
         Ok(store.clear_loss().await?)
     };

@@ -27,8 +27,10 @@ pub const FILE: &str = "holders";
 /// alone, so a copy of the folder must leave it out.
 pub const RETIRED: &str = "retired";
 const VERSION: u32 = 3;
-/// How many seconds a start waits for a read error to pass. Without its memo, a folder counts as old.
+/// How many seconds a start waits for a read error to pass, before it sets the file aside.
 const READ_RETRIES: u32 = 5;
+/// Begins the name of such a file. Its folder counts as old until that can be read.
+const SET_ASIDE: &str = "damaged-holders";
 
 /// The seat and identity of the replica that wrote a memo.
 type Owner = (Seat, PublicKey);
@@ -165,7 +167,30 @@ pub(crate) async fn recall(host: &Host, config: &Config) -> Result<Memo, store::
             recalled => return recalled,
         }
     }
-    recall_with(host, config, read).await
+    recall_with(host, config, read_or_set_aside).await
+}
+
+fn read_or_set_aside(folder: &dyn Folder) -> Result<Option<Stored>, store::Error> {
+    match try_read(folder) {
+        Err(store::Error::Unreadable(_)) => {
+            let taken = folder.list()?;
+            let name = (1..).map(|it| format!("{SET_ASIDE}.{it}")).find(|it| !taken.contains(it));
+            folder.rename(FILE, &name.expect("only so many names are taken"))?;
+            folder.sync()?;
+            Ok(None)
+        }
+        read => read,
+    }
+}
+
+/// This replica's memos that were set aside, and can now be read. Blocks.
+pub(crate) fn read_set_aside(folder: &dyn Folder, config: &Config) -> Vec<Memo> {
+    let names = folder.list().into_iter().flatten().filter(|name| name.starts_with(SET_ASIDE));
+    names
+        .filter_map(|name| Stored::from_file(&folder.read(&name).ok()??).ok()?)
+        .filter(|stored| stored.group == config.group && stored.owner == Some(owner(config)))
+        .map(|stored| stored.memo)
+        .collect()
 }
 
 async fn recall_with(
@@ -180,7 +205,9 @@ async fn recall_with(
         let has = |wanted: &str| names.iter().any(|name| name == wanted);
         let mut stored = match read(&*folder)? {
             Some(stored) => stored,
-            None if has(FILE) => return Ok(Memo::default()),
+            None if has(FILE) || names.iter().any(|name| name.starts_with(SET_ASIDE)) => {
+                return Ok(Memo::default());
+            }
             None => return Ok(Memo::first_incarnation(config.members)),
         };
         let claimed = stored.claimed_by_others(&config, Header::read(&*folder)?.is_some());

@@ -160,6 +160,26 @@ impl Roster {
         });
     }
 
+    /// Learns what a peer or an earlier memo knows of all five seats.
+    pub fn learn_seats(
+        &self,
+        members: &[Member; SEATS],
+        latest: Incarnations,
+        admitted: Incarnations,
+    ) {
+        (0..).zip(members).for_each(|(seat, member)| self.learn(seat, member));
+        (0..).zip(latest).for_each(|(seat, incarnation)| self.learn_incarnation(seat, incarnation));
+        self.known.send_if_modified(|known| {
+            let merged = std::array::from_fn(|seat| known.admitted[seat].max(admitted[seat]));
+            std::mem::replace(&mut known.admitted, merged) != merged
+        });
+    }
+
+    /// Learns that `incarnation` had its floor in this folder.
+    pub fn learn_own_admitted(&self, incarnation: Incarnation) {
+        self.known.send_modify(|known| known.own_admitted = known.own_admitted.max(incarnation));
+    }
+
     /// Makes this folder that of `incarnation`, and waits until that is recorded.
     pub async fn become_incarnation(&self, incarnation: Incarnation) {
         self.known.send_modify(|known| known.own = Some(incarnation));
@@ -237,14 +257,8 @@ impl Roster {
             return Err(denied(format!("it belongs to {:?}", hello.group)));
         }
         self.confirm(hello.seat, key)?;
-        (0..).zip(&hello.members).for_each(|(seat, member)| self.learn(seat, member));
-        let incarnations =
-            (0..).zip(hello.incarnations).chain(hello.claim.map(|it| (hello.seat, it)));
-        incarnations.for_each(|(seat, incarnation)| self.learn_incarnation(seat, incarnation));
-        self.known.send_if_modified(|known| {
-            let merged = std::array::from_fn(|seat| known.admitted[seat].max(hello.admitted[seat]));
-            std::mem::replace(&mut known.admitted, merged) != merged
-        });
+        self.learn_seats(&hello.members, hello.incarnations, hello.admitted);
+        hello.claim.into_iter().for_each(|claim| self.learn_incarnation(hello.seat, claim));
         if hello.seat != self.seat() {
             self.greeted_at.send_modify(|at| _ = at.insert(hello.seat, Instant::now()));
         }

@@ -2,12 +2,28 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use store::Store;
+use tokio::time::sleep;
 
 use super::Node;
 use crate::disk::folder::{OVERRIDE, RESTORED};
 use crate::disk::memo::{FILE, RETIRED};
+
+/// The store looks at all its files no more often than this.
+const DELETION_CHECK_GAP: Duration = Duration::from_secs(1);
+
+/// Has deleted files written back while there is no leader, whose blocks would see to that.
+pub(crate) async fn keep_while_idle(node: &Node, store: &Store) -> store::Error {
+    loop {
+        sleep(DELETION_CHECK_GAP).await;
+        let is_idle = node.role.status().leader.is_none();
+        if is_idle && let Err(error) = store.write_back_deleted().await {
+            return error;
+        }
+    }
+}
 
 /// Writes the roster down whenever it holds news, until that fails.
 pub(crate) async fn keep_roster(node: &Node, store: &Store) -> io::Error {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use host::simulated::Machine;
-use tidewater_consensus::{Readiness, Seat, has_skipped, override_doubt, skip_terms};
+use tidewater_consensus::{FileKind, Readiness, Seat, has_skipped, override_doubt, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, ms, others, short_log};
@@ -242,21 +242,63 @@ async fn old_copies_do_not_end_the_wait_of_empty_disks() {
     }
 }
 
-/// A known issue: a start gives that file up after 5 s, and its folder then counts as old.
 #[tokio::test(start_paused = true)]
-#[should_panic = "it needs an override"]
 async fn a_long_read_error_in_the_file_of_holders_costs_no_override() {
-    let (mut group, _) = stopped_group().await;
-    let files = fail_reads(&mut group, 3, "data/holders");
-    start_all(&mut group).await;
-    files.iter().for_each(|(machine, path)| machine.make_readable(path));
-    sleep(ms(10_000)).await;
-    assert!(group.leading(&ALL).is_some(), "it needs an override");
+    for (seats, boots) in [(3, 1), (4, 1), (3, 2)] {
+        let (mut group, blocks) = stopped_group().await;
+        for _ in 0..boots {
+            fail_reads(&mut group, seats, "data/holders");
+            start_all(&mut group).await;
+            group.assert_leaderless(&ALL).await;
+        }
+        for seat in 0..seats {
+            group.machine(seat).make_readable(Path::new("data/damaged-holders.1"));
+        }
+        group.settle(&blocks).await;
+        assert!(!has_skipped(0, group.status(0).term));
+    }
 }
 
-/// A known issue: founding forgets the witness, so that a ledger can be begun again.
 #[tokio::test(start_paused = true)]
-#[should_panic = "elected without an acknowledged block"]
+async fn replicas_with_no_leader_write_back_their_deleted_files() {
+    let (mut group, blocks) = stopped_group().await;
+    for seat in ALL {
+        let folder = group.start(seat).await.disk.folder(FOLDER.as_ref()).unwrap();
+        sleep(ms(5_000)).await;
+        let names = folder.list().unwrap();
+        let stored = names.iter().filter(|name| FileKind::of(name).is_some());
+        stored.for_each(|name| folder.remove(name).unwrap());
+        sleep(ms(1_500)).await;
+        group.kill(seat);
+    }
+    start_all(&mut group).await;
+    group.settle(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_can_be_founded_again_on_the_same_machines() {
+    let (mut group, _) = stopped_group().await;
+    for seat in ALL {
+        group.machine(seat).restore_disk(&Default::default());
+        group.found(seat).await.unwrap();
+        group.start(seat).await;
+        group.kill(seat);
+    }
+    let founded = ALL.map(|seat| group.machine(seat).disk_image());
+    start_all(&mut group).await;
+    group.commit("anew").await;
+    group.settle(&["anew"]).await;
+
+    // They were excused only from the first group's writes.
+    for disks in [Default::default(), founded] {
+        ALL.into_iter().for_each(|seat| group.kill(seat));
+        (0..).zip(&disks).for_each(|(seat, disk)| group.machine(seat).restore_disk(disk));
+        start_all(&mut group).await;
+        group.assert_leaderless(&ALL).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_copies_are_noticed_after_lost_folders_were_founded_again() {
     let (mut group, _) = stopped_group().await;
     let old = ALL.map(|seat| group.machine(seat).disk_image());
