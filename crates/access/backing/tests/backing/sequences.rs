@@ -30,6 +30,8 @@ enum Step {
     BackUp(LedgerId),
     Restore(LedgerId),
     AddLedger,
+    Replace(LedgerId, ReplicaId),
+    Retire(usize),
     Suspend {
         home: usize,
         at_venue: bool,
@@ -98,6 +100,8 @@ struct Run {
     /// The half of each link's repair that has yet to run, and its ledger.
     pending: [Option<(LedgerId, Repair)>; HOMES],
     is_dark: [bool; HOMES],
+    /// A restore may undo a retirement after its lien has gone back.
+    was_retired: [bool; HOMES],
     readers: Vec<Reader>,
     auditor: Auditor,
     steps: usize,
@@ -115,9 +119,19 @@ impl Run {
         };
         let readers = [(1, false), (1, true), (7, false)].map(reader).into();
         let backups = (world.venue.solo.clone(), world.homes.each_ref().map(|it| it.solo.clone()));
-        let (pending, is_dark) = Default::default();
+        let (pending, is_dark, was_retired) = Default::default();
         let auditor = Auditor::new(&file);
-        let mut run = Self { world, file, backups, pending, is_dark, readers, auditor, steps: 0 };
+        let mut run = Self {
+            world,
+            file,
+            backups,
+            pending,
+            is_dark,
+            was_retired,
+            readers,
+            auditor,
+            steps: 0,
+        };
         run.relay();
         (0..HOMES - 1).for_each(|home| _ = run.world.lock(home, &trader(0), 1_000, LIFE));
         run.relay();
@@ -234,6 +248,16 @@ impl Run {
                 assert!(matches!(outcome, Ok(_) | Err(Refusal::AwaitingRepair)), "{outcome:?}");
             }
             Step::AddLedger => self.add_ledger(),
+            Step::Replace(id, replica) => {
+                let mut with = self.file.ledgers[id.index()].replicas[replica.index()].clone();
+                with.generation = self.steps as u64;
+                with.identity = key("newcomer", id, self.steps).public();
+                self.operate(id, Operation::ReplaceReplica { replica, with }).unwrap();
+            }
+            Step::Retire(home) => {
+                self.operate(VENUE, Operation::RetireLedger { ledger: id_of(home) }).unwrap();
+                self.was_retired[home] = true;
+            }
             Step::Suspend { home, at_venue } => {
                 let mut ends = [id_of(home), VENUE];
                 ends.rotate_left(at_venue.into());
@@ -309,7 +333,9 @@ impl Run {
         let homes = std::array::from_fn(|_| states.next().unwrap());
         let statement = self.world.statement(Selection::All, &homes, &venue, &homes);
         let report = statement.verify(&self.file).unwrap();
-        assert_eq!((report.verdict, report.claims), (Verdict::Backed, 2), "{report:?}");
+        assert_eq!(report.verdict, Verdict::Backed, "{report:?}");
+        let kept = self.was_retired[..HOMES - 1].iter().filter(|it| !**it).count();
+        assert!((kept..HOMES).contains(&(report.claims as usize)), "{report:?}");
         let by_founding_file = statement.verify(&founding_file()).unwrap();
         assert_eq!(by_founding_file.assets, report.assets);
         assert!(by_founding_file.ledgers[..HOMES].iter().all(|it| it.doubt.is_none()));
@@ -350,16 +376,35 @@ impl Run {
             _ => Step::BeginRepair { home, at_venue },
         }
     }
+
+    fn draw_with_membership(&self, random: &mut ChaCha8Rng) -> Step {
+        let home = random.random_range(0..self.links());
+        let ledger = if random.random() { VENUE } else { id_of(home) };
+        match random.random_range(0..16) {
+            0 => Step::Retire(home),
+            1..4 => Step::Replace(ledger, ReplicaId(random.random_range(0..KEYS as u8))),
+            _ => self.draw(random),
+        }
+    }
 }
 
 #[test]
 fn any_sequence_of_procedures_leaves_links_fresh_and_keys_provable() {
+    check_sequences(Run::draw);
+}
+
+#[test]
+fn so_does_one_that_also_replaces_replicas_and_retires_ledgers() {
+    check_sequences(Run::draw_with_membership);
+}
+
+fn check_sequences(draw: fn(&Run, &mut ChaCha8Rng) -> Step) {
     let seeds = std::env::var("TIDEWATER_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
         let (mut run, mut random) = (Run::new(), ChaCha8Rng::seed_from_u64(seed));
         for _ in 0..STEPS {
-            run.take(run.draw(&mut random));
+            run.take(draw(&run, &mut random));
             if random.random_ratio(1, 8) {
                 run.recover();
             }
