@@ -72,6 +72,25 @@ HELD_EXIT = """
         return exit_reason == "custom_exit"
 """
 
+LOST = """
+    def bot_start(self):
+        import ccxt
+
+        api = self.dp._exchange._api
+        create = api.create_order
+
+        def lose_the_first_answer(*terms, **named):
+            order = create(*terms, **named)
+            if order["side"] == "{side}" and order["filled"] and not Path("lost").exists():
+                Path("lost").touch()
+                Path("sell").unlink(missing_ok=True)
+                raise ccxt.RequestTimeout("the answer was lost")
+            return order
+
+        api.create_order = lose_the_first_answer
+"""
+LOST_ENTRY, LOST_EXIT = LOST.format(side="buy"), LOST.format(side="sell")
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -250,3 +269,31 @@ def test_an_exit_into_a_thin_book_shrinks_the_trade(cluster, make_market, tmp_pa
         eventually(lambda: record()["amount"] == float(position.size - 20))
         market.place("buy", "100.5")
         assert_closed_as_at_the_venue(record, trader, "custom_exit")
+
+
+def test_an_exit_whose_answer_is_lost_closes_the_trade(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5, methods=LOST_EXIT) as record:
+        (tmp_path / "sell").touch()
+        assert_closed_as_at_the_venue(record, trader, "sold_on_exchange")
+
+
+def test_a_partial_exit_whose_answer_is_lost_shrinks_the_trade(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5, methods=LOST_EXIT) as record:
+        [position] = trader.account().positions
+        market.withdraw()
+        market.place("buy", "100.5", size=20)
+        (tmp_path / "sell").touch()
+        eventually(lambda: record()["amount"] == float(position.size - 20))
+        market.place("buy", "100.5")
+        assert (tmp_path / "lost").exists()
+        (tmp_path / "sell").touch()
+        assert_closed_as_at_the_venue(record, trader, "custom_exit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bot enters again")
+def test_an_entry_whose_answer_is_lost_is_counted(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5, methods=LOST_ENTRY) as record:
+        assert record()["amount"] == float(trader.account().positions[0].size)
