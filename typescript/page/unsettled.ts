@@ -10,6 +10,8 @@ import { type Done, OutcomeUnknown, type Signed } from "../src/index.js";
 
 interface Stored {
   lock: string;
+  /** Greater than that of each command that was unsettled when this one was first sent. */
+  place: number;
   signed: Signed;
 }
 
@@ -25,7 +27,10 @@ export class Unsettled {
 
   /** Keeps a command until `result` says what became of it. */
   keep(signed: Signed, result: Promise<Done>): void {
-    const text = JSON.stringify({ lock: this.#lock, signed });
+    const all = this.#all();
+    const kept = all.find((it) => it.signed.signature === signed.signature);
+    const place = kept?.place ?? (all.at(-1)?.place ?? 0) + 1;
+    const text = JSON.stringify({ lock: this.#lock, place, signed } satisfies Stored);
     for (const store of stores()) store.setItem(this.#nameOf(signed), text);
     result.then(
       () => this.forget(signed),
@@ -37,7 +42,7 @@ export class Unsettled {
     for (const store of stores()) store.removeItem(this.#nameOf(signed));
   }
 
-  /** From now on, passes `take` the commands of each tab that is gone. */
+  /** From now on, passes `take` the commands of each tab that is gone, in the order sent. */
   adopt(take: (signed: Signed) => void): void {
     const watched = new Set<string>([this.#lock]);
     const taken = new Set<string>();
@@ -62,7 +67,8 @@ export class Unsettled {
   #all(): Stored[] {
     const entries = stores().flatMap((it) => Object.entries(it));
     const own = entries.filter(([name]) => name.startsWith(`${this.slot}/`));
-    return own.map(([, text]) => JSON.parse(text as string) as Stored);
+    const all = own.map(([, text]) => JSON.parse(text as string) as Stored);
+    return all.sort((a, b) => a.place - b.place);
   }
 
   #nameOf({ signature }: Signed): string {

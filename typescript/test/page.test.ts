@@ -305,6 +305,43 @@ test("an outcome that a reload interrupts is found out unasked, with what did no
   assert.equal(await button(page, "Dismiss").count(), 0);
 });
 
+test("after each reload, unsettled commands are resent in the order sent", async (context) => {
+  const page = await visit(context);
+  let sent = new Set<string>();
+  await page.routeWebSocket(/feeds/, (socket) => {
+    const [server, ofThisLoad] = [socket.connectToServer(), sent];
+    server.onMessage((it) => it.includes('"result"') || socket.send(it));
+    socket.onMessage((message) => {
+      const [, trigger] = /"(90000\d)"/.exec(message.toString()) ?? [];
+      if (trigger) ofThisLoad.add(trigger);
+      server.send(message);
+    });
+  });
+  await signIn(page);
+  const triggers = Array<string>();
+  for (const market of ["BTC", "ETH", "SOL"]) {
+    await page.evaluate(`location.hash = "${market}"`);
+    await button(page, new RegExp(`^(Buy|Sell) ${market}`)).waitFor();
+    for (const side of ["Buy", "Sell"]) {
+      const trigger = `90000${triggers.length}`;
+      triggers.push(trigger);
+      await button(page, side).press("Enter");
+      await button(page, side === "Buy" ? "Stop" : "Take profit").press("Enter");
+      await page.getByRole("checkbox", { name: "Reduce only" }).uncheck();
+      await field(page, "Trigger").fill(trigger);
+      await field(page, "Size").fill("0.1");
+      await button(page, `${side} ${market}`).press("Enter");
+      await eventually(() => Promise.resolve(sent.has(trigger)));
+    }
+  }
+  for (let reloads = 0; reloads < 2; reloads++) {
+    sent = new Set();
+    await page.reload();
+    await eventually(() => Promise.resolve(sent.size === triggers.length));
+    assert.deepEqual([...sent], triggers);
+  }
+});
+
 test("an unknown outcome passes to another tab once its own is closed", async (context) => {
   const page = await visit(context);
   const { client } = await signIn(page);
