@@ -26,6 +26,10 @@ class Answer(NamedTuple):
     #: Where the ledger passed units on to, and how many.
     passed_on: tuple[str, int] | None
     refusal: str | None = None
+    #: What a drop left in the lien.
+    left: int = 0
+    #: That of a `below_minimum` refusal.
+    minimum: int = 0
 
     @property
     def reply(self) -> Reply:
@@ -62,13 +66,16 @@ def _answers(facts: Facts, owner: str) -> dict[str, list[Answer]]:
     answers = defaultdict(list)
     for block, event, following in _with_next(facts, owner):
         if event["type"] == "release_refused":
-            answers[event["lien"]].append(Answer(block, 0, None, event["refusal"]["code"]))
+            refusal = event["refusal"]
+            minimum = millionths(refusal["minimum"]) if refusal["code"] == "below_minimum" else 0
+            answers[event["lien"]].append(Answer(block, 0, None, refusal["code"], minimum=minimum))
         elif event.get("change") == "released":
             to, dropped = following.get("kind", {}).get("to"), millionths(event["amount"])
             sent = (to, millionths(following["amount"])) if to else None
             if sent and sent[1] != dropped and _is_funding(facts, owner, *sent):
                 sent = None
-            answers[event["lien"]["id"]].append(Answer(block, dropped, sent))
+            left = millionths(event["lien"]["remaining"])
+            answers[event["lien"]["id"]].append(Answer(block, dropped, sent, left=left))
     return answers
 
 
@@ -148,11 +155,13 @@ def _were_released(
     ]
     # Once the lien has ended, its own ledger refuses a move too.
     last = max(place for place, it in enumerate(answers) if it.dropped)
-    # It also refuses a move whose drop is too small to pass on, right after that drop.
+    # Right after its drop, it also refuses a move that passes on or leaves behind too little.
+    amounts = [millionths(it.action["amount"]) for it in moves if it.action["amount"]]
     too_small = {
         drop
         for drop, following in pairwise(answers)
         if drop.dropped and (following.block, following.refusal) == (drop.block, "below_minimum")
+        if min(drop.dropped, drop.left, *amounts) < following.minimum
     }
     replies = [
         it.reply for it in answers[: last + 1] if (it.dropped or it.refusal) and it not in too_small
