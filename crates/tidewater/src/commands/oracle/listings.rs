@@ -4,9 +4,12 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use client::Client;
+use certified::{Authentic, State, StateProof};
+use client::{Client, Ledger};
+use futures::future::join_all;
 use tokio::time::{Instant, timeout};
-use wire::{LedgerId, Listings, Names, Price};
+use wire::stream::Selection;
+use wire::{LedgerId, Listings, Names, Price, Span, Stamp};
 
 /// How often the replicas are asked about names that only a gateway gives.
 const CONFIRM_EVERY: Duration = Duration::from_secs(5);
@@ -63,11 +66,14 @@ pub async fn with_proven_prices(client: &Client, told: &Listings) -> Option<List
     if !client.venue().uses_gateway() {
         return Some(listings);
     }
-    let read = async {
-        let from = client.venue().listings().await?.at.stamp;
-        client.proven_state(LedgerId::VENUE, from).await
-    };
-    let Ok(Ok(state)) = timeout(CONFIRM_WAIT, read).await else {
+    let from = timeout(CONFIRM_WAIT, client.venue().listings()).await.ok()?.ok()?.at.stamp;
+    let state = if let Ok(Ok(state)) =
+        timeout(CONFIRM_WAIT, client.proven_state(LedgerId::VENUE, from)).await
+    {
+        state
+    } else if let Some(state) = state_on_dark_links(client, from).await {
+        Some(state)
+    } else {
         tracing::warn!(
             code = "unproven",
             "the venue's prices cannot be proven, so none is made up from them"
@@ -86,6 +92,30 @@ pub async fn with_proven_prices(client: &Client, told: &Listings) -> Option<List
         it.asset.conversion_fee = proven.conversion_fee;
     }
     Some(listings)
+}
+
+/// The venue's state, if a linked ledger accepts its keys now and none contradicts them, however old
+/// their news of the venue is. A thief of retired keys gains nothing by that: it could give such a
+/// ledger recent news itself.
+async fn state_on_dark_links(client: &Client, from: Stamp) -> Option<State> {
+    let ask = async |ledger: &Ledger, from| {
+        timeout(CONFIRM_WAIT, ledger.state_proof(from, Selection::None)).await.ok()?.ok()
+    };
+    let proof = ask(client.venue(), from).await?;
+    let venue = authenticate(client, &proof, LedgerId::VENUE)?;
+    let verdicts = client.ledgers()[1..].iter().map(async |home| {
+        let proof = ask(home, client.earliest_provable()).await?;
+        Some(venue.confirmed_at(&authenticate(client, &proof, home.id())?, Span(u64::MAX)))
+    });
+    let times: Result<Vec<_>, _> = join_all(verdicts).await.into_iter().flatten().collect();
+    times.ok()?.iter().any(Option::is_some).then(|| venue.state().clone())
+}
+
+/// `None` unless the state is recent, and signed by keys that this client has not seen replaced.
+fn authenticate<'a>(client: &Client, proof: &'a StateProof, of: LedgerId) -> Option<Authentic<'a>> {
+    let authentic = proof.certified.verify(client.deployment(), of).ok()?;
+    client.require_latest_keys(&authentic).ok()?;
+    (authentic.state().time() >= client.earliest_provable()).then_some(authentic)
 }
 
 async fn confirm(client: Client) {

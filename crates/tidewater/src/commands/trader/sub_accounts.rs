@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{
-    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Refusal, Span, Topic, TransferKind,
-    Usd,
+    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Refusal, SecretKey, Span, Topic,
+    TransferKind, Usd,
 };
 
 use super::account::require_answers;
@@ -72,7 +72,16 @@ struct Parent {
 impl Parent {
     /// A trader for `from`, and the key of `to`.
     async fn between(&self, from: &Member, to: &Member) -> Outcome<(Trader, Key)> {
-        let (key, client) = (self.key.read()?, self.target.connect()?);
+        self.between_as(self.key.read()?, from, to).await
+    }
+
+    async fn between_as(
+        &self,
+        key: SecretKey,
+        from: &Member,
+        to: &Member,
+    ) -> Outcome<(Trader, Key)> {
+        let client = self.target.connect()?;
         let from = from.listed_key(key.public(), &client).await?;
         let to = to.listed_key(key.public(), &client).await?;
         Ok((client.trader(key).as_agent_of(from), to))
@@ -197,7 +206,9 @@ struct Move {
 impl Move {
     async fn run(self, output: Output) -> Outcome {
         let Self { lien: id, amount, seize_max, .. } = self;
-        let (from, to) = self.parent.between(&self.ends.from, &self.ends.to).await?;
+        let key = self.parent.key.read()?;
+        let (from, to) =
+            self.parent.between_as(key.clone(), &self.ends.from, &self.ends.to).await?;
         let lien = find_lien(&from, id).await?.ok_or(Refusal::UnknownLien { lien: id })?;
         let life = (!self.free).then_some(self.life);
         let release = Action::ReleaseWithLimits { lien: id, amount, seize_max, within: None };
@@ -213,12 +224,14 @@ impl Move {
         if self.preview {
             return preview(&from, release, output).await;
         }
-        let mut feed =
-            from.client().ledger(id.ledger)?.feed(Topic::Collateral { account: from.key() });
+        let home = from.client().ledger(id.ledger)?;
+        let mut feed = home.feed(Topic::Collateral { account: from.key() });
         // Its snapshot must come first, or the move's events could be missed.
         _ = timeout(MOVE_WAIT, feed.next()).await;
-        from.move_collateral(id, to, amount, life, seize_max).await?;
-        let arrival = arrival(feed, id, to).await;
+        let action = Action::MoveCollateral { lien: id, to, amount, life, seize_max };
+        let receipt = home.submit(home.sign(&key, action).await?).await?;
+        receipt.outcome?;
+        let arrival = arrival(feed, receipt.block, id, to).await;
         let (asset, name) = (labels.asset_name(lien.asset), name_of(&to, &labels));
         let text = match arrival {
             Ok(()) => format!(
@@ -247,14 +260,18 @@ async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
     Ok(holdings.liens.into_iter().find(|it| it.id == id))
 }
 
-/// Waits for a drop from the lien `id` that is passed on `to` that account. A refusal does not name
-/// its request, and may be an earlier release's, so the outcome is still unknown after one.
-async fn arrival(mut feed: Feed, id: LienId, to: Key) -> Outcome {
-    let mut failure =
-        Failure::unknown("outcome_unknown", "the move has had no answer, and may yet arrive");
-    let mut deadline = Instant::now() + MOVE_WAIT;
+/// Waits for the move that `began` in that block to pass a drop from the lien `id` on `to` that account.
+///
+/// A lien has one move at a time, so the first to end in a later block is this one. A refusal does not
+/// name its request. After one, or after lost updates, a move that arrives may be another.
+async fn arrival(mut feed: Feed, began: u64, id: LienId, to: Key) -> Outcome {
+    let deadline = Instant::now() + MOVE_WAIT;
     while let Ok(Ok(item)) = timeout_at(deadline, feed.next()).await {
-        let FeedItem::Update { events, .. } = item else { continue };
+        let events = match item {
+            FeedItem::Update { at, events, .. } if at.number > began => events,
+            FeedItem::Snapshot { at, .. } if at.number > began => break,
+            _ => continue,
+        };
         if shows_move(&events, id, to) {
             return Ok(());
         }
@@ -263,12 +280,11 @@ async fn arrival(mut feed: Feed, id: LienId, to: Key) -> Outcome {
                 && lien == id
             {
                 let why = format!("a request for lien {id} was refused: {refusal}");
-                failure = Failure::unknown(refusal.code(), why);
-                deadline = deadline.min(Instant::now() + READ_WAIT);
+                return Err(Failure::unknown(refusal.code(), why));
             }
         }
     }
-    Err(failure)
+    Err(Failure::unknown("outcome_unknown", "the move has had no answer, and may yet arrive"))
 }
 
 fn shows_move(events: &[Event], id: LienId, to: Key) -> bool {

@@ -258,6 +258,64 @@ async fn states_from_before_a_top_up_do_not_make_a_keeper_repeat_it() {
 }
 
 #[tokio::test]
+#[should_panic = "it topped up twice"]
+async fn states_from_before_a_top_up_do_not_make_the_next_run_repeat_it() {
+    static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
+    static REPEATS: AtomicBool = AtomicBool::new(false);
+    let replay = |response: &mut Response| match response {
+        Response::Evidence(bytes) => {
+            let is_home = decode::<StateProof>(bytes).unwrap().certified.state.ledger == SALTMARSH;
+            let owner = SecretKey::from_phrase("owner").public();
+            if is_home && bytes.windows(owner.0.len()).any(|it| it == owner.0) {
+                if !REPEATS.load(SeqCst) {
+                    FIRST.lock().unwrap().clear();
+                }
+                repeat_first_proofs(response, &FIRST, true);
+            }
+        }
+        Response::View { view: View::Room(_), .. } => REPEATS.store(true, SeqCst),
+        Response::View { view: View::Unacknowledged(queued), .. } => queued.clear(),
+        Response::View { at, view: View::Holdings(_) } if REPEATS.load(SeqCst) => {
+            *at = FIRST.lock().unwrap()[0].certified.state.block;
+        }
+        _ => {}
+    };
+    let fresh_for_long = |plan: &mut cluster::Plan| plan.protocol.stale_after = Span::seconds(600);
+    let remote = Remote::with(fresh_for_long, replay, |_| false).await;
+    remote.kept.rig.cluster.kill(RELAY);
+    let spent_after_a_run = async || {
+        remote.keeper(3, "--once --proof-age-max 1h").wait().await.unwrap();
+        remote.kept.spent().await
+    };
+    becomes(true, async || spent_after_a_run().await > Amount::ZERO).await;
+    for _ in 0..5 {
+        assert_eq!(spent_after_a_run().await, NEEDED, "it topped up twice");
+    }
+}
+
+#[tokio::test]
+async fn a_move_does_not_take_an_earlier_ones_arrival_for_its_own() {
+    static HOLDS: AtomicBool = AtomicBool::new(true);
+    let remote = Remote::start(|_| {}, |_| HOLDS.load(SeqCst)).await;
+    let Kept { rig, shell, owner, .. } = &remote.kept;
+    let lien = owner.lock(SALT, Amount::whole(500), DAY).await.unwrap().id;
+    becomes(Amount::whole(610), || claimed(owner)).await;
+    let line = remote.as_owner(&format!("sub-account move {lien} 30 --to 1"));
+    let sub = owner.sub_account(SubAccount::numbered(1));
+    let overtake = async {
+        becomes(false, async || remote.liar.commands.lock().unwrap().is_empty()).await;
+        let amount = Some(Amount::whole(20));
+        persist(|| owner.move_collateral(lien, sub.key(), amount, Some(DAY), None)).await.unwrap();
+        becomes(Amount::whole(20), || claimed(&sub)).await;
+        rig.cluster.kill(RELAY);
+        HOLDS.store(false, SeqCst);
+    };
+    let (output, ()) = tokio::join!(shell.run(&line), overtake);
+    assert_eq!(claimed(&sub).await, Amount::whole(20));
+    assert!(!output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
 async fn a_proven_read_is_never_older_than_an_earlier_one() {
     static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
     static REPEATS: AtomicBool = AtomicBool::new(false);
@@ -330,17 +388,17 @@ async fn on_a_dark_link_liens_are_renewed() {
 async fn on_a_dark_link_collateral_is_shown() {
     let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
     remote.darken_links().await;
-    becomes((json!("1000"), Some(1), true), async || {
+    becomes((Some(1), true), async || {
         let output = remote.kept.shell.run(&remote.as_owner("collateral --json")).await;
         let shown: Value = serde_json::from_slice(&output.stdout).unwrap();
         let is_marked = shown["ledgers"][1]["error"].to_string().contains("were not confirmed");
-        (shown["free"][0]["free"].clone(), output.status.code(), is_marked)
+        assert_eq!(shown["free"][0]["free"], "1000", "{shown}");
+        (output.status.code(), is_marked)
     })
     .await;
 }
 
 #[tokio::test]
-#[should_panic = "the oracle reported nothing"]
 async fn on_a_dark_link_an_oracle_holds_prices_still() {
     let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
     let Kept { rig, shell, .. } = &remote.kept;
