@@ -12,6 +12,7 @@ Orders, payouts, releases and locks are refused until the repair, so one of thos
 | Option for the rest | Why not |
 | --- | --- |
 | The same bar on orders | A command does not say when it was signed, so new orders would be refused too. Liquidation would resume while no maker could quote |
+| One bar in the ledger's frame, on all but reports, proposals and commands that reduce risk | It was built, and 25 of the venue's 155 tests of repairs then failed. It hid `awaiting_repair`, and refused new orders and payouts after the repair. It was withdrawn for lack of time, not shown to be impossible |
 | Hold the whole venue for a minute | It would work. It was not built, since it makes a scripted failover about three times as long, while liens age |
 | Move the ledger's stamps a minute ahead | Proven reads and `backing` compare stamps with the reader's clock |
 | Have commands name the last restore, as proposals do | It needs a new signed format in every client. This is the fix that costs no time |
@@ -19,6 +20,6 @@ Orders, payouts, releases and locks are refused until the repair, so one of thos
 A backup from a lone survivor can also end in blocks that never committed. No rule can tell: its disk is the same whether two of the lost replicas had saved those blocks, or three had replaced them.
 [Cutting them](backup-cuts-confirmed-blocks-after-old-disks.md) was tried, and lost confirmed writes.
 
-**Cost.** With the default deadline of 20 s, transfers are refused as `link_stale` for 40 s after a restore or an override, even once the link is repaired.
+**Cost.** With the default deadline of 20 s, transfers are refused as `paused` for 40 s after a restore or an override, even once the link is repaired. The message names the restore.
 
 **Test.** `a_transfer_that_lost_blocks_refused_never_runs`. Expected to fail: `an_order_that_lost_blocks_refused_never_runs` and `a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced`.

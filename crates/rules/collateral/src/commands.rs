@@ -3,8 +3,8 @@
 use ledger::Context;
 use wire::{
     Action, Amount, Asset, AssetId, Basis, Change, Command, DEADLINE_MAX, Done, Event, Height, Key,
-    LIEN_LIFE_MAX, LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Refusal, Span,
-    Usd, Version,
+    LIEN_LIFE_MAX, LedgerId, Lien, LienChange, LienId, Message, Operation, Outcome, Pause, Refusal,
+    Span, Usd, Version,
 };
 
 use crate::sub_accounts::Destination;
@@ -383,7 +383,7 @@ fn require_sent_since_restore(context: &Context, by_deadline: Span) -> Result<()
     if context.since_restore.is_some_and(|age| age.0 + by_deadline.0 <= DEADLINE_MAX.0)
         && context.version.has(Change::RestoresBarOldCommands)
     {
-        return Err(Refusal::LinkStale { ledger: LedgerId::VENUE });
+        return Err(Refusal::Paused { pause: Pause::Restored });
     }
     Ok(())
 }

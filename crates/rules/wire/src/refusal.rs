@@ -129,7 +129,7 @@ pub enum Refusal {
     AwaitingRepair,
     #[error("the price of {name} is {doubt}; try again when it is back")]
     PriceInDoubt { name: String, doubt: Doubt },
-    #[error("the venue is paused {pause}; try again")]
+    #[error("the ledger is paused {pause}; try again")]
     Paused { pause: Pause },
     #[error("this market takes only orders that reduce a position")]
     MarketReduceOnly,

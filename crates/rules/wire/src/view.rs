@@ -421,7 +421,9 @@ pub enum Pause {
     Sweep,
     #[strum(to_string = "while it writes down a deficit")]
     WriteDown,
-    #[strum(to_string = "until its links are repaired after a restore")]
+    #[strum(
+        to_string = "after a restore, until its links are repaired and earlier commands have expired"
+    )]
     Restored,
 }
 

@@ -5,7 +5,7 @@
 //! market is sure of that only within its share of the spare margin. The shares add up to no more than
 //! the whole. A fill that needs more than its share is not refused, but contested.
 
-use wire::{MarketStatus, NewOrder, Price, Rate, Refusal, Side, Usd};
+use wire::{Change, MarketStatus, NewOrder, Price, Rate, Refusal, Side, Usd};
 
 use super::fills::{Deal, Party};
 use super::form::needs_margin;
@@ -112,7 +112,8 @@ impl Matcher<'_> {
             (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, now.maintenance.0);
         let is_unsure = standing.is_unsure() || withheld > Usd::ZERO;
         let is_near = is_unsure && loss <= share_floor(deal.notional, NEAR_MARK);
-        if !(keeps_ratio || is_near && standing.solvency() + change >= Usd::ZERO) {
+        let solvency = || account.with_staged(|it| it.reported_solvency(&standing));
+        if !(keeps_ratio || is_near && solvency() + change >= Usd::ZERO) {
             margin?;
         }
         // Another market may be spending all that is above initial margin.

@@ -27,7 +27,11 @@ fn assert_stays_refused(transfer: Action) {
     assert_eq!(code(world.home.submit(refused.clone())), "funds_short");
     world.restore_home(&backup);
     world.repair(0);
-    for _ in 0..61 {
+    for second in 0..61 {
+        if second == 30 {
+            let paused = Err(Refusal::Paused { pause: Pause::Restored });
+            assert_eq!(world.at_home(ANN, transfer.clone()), paused);
+        }
         assert!(world.home.clone().submit(refused.clone()).is_err(), "the refused transfer ran");
         world.pass(Span::seconds(1));
     }

@@ -212,6 +212,38 @@ fn a_position_can_be_closed_near_the_mark_while_its_collateral_is_suspect() {
     assert_eq!(desk.solvency('X'), n("1942.1"));
 }
 
+/// What `X` owes beyond its collateral, after it has tried to pass 0.25% of its position to `F`.
+fn bad_debt_after_a_close_near_the_mark(collapse: fn(&mut Desk)) -> Usd {
+    let mut desk = usual();
+    desk.join(&[('X', FERRO, "10000"), ('F', USD, "100000")]);
+    desk.cross('X', 'F', "790");
+    collapse(&mut desk);
+    desk.place('F', limit(Buy, "790", "99.76")).unwrap();
+    if let Err(refusal) = desk.place('X', market_order(Sell, "790")) {
+        assert_eq!(refusal.code(), "price_in_doubt");
+        cross_at(&mut desk, 'F', 'X', "790", "100");
+    }
+    assert_eq!(desk.position('X'), Size::ZERO);
+    (-desk.margin('X').cash - n("10")).max(Usd::ZERO)
+}
+
+#[test]
+fn a_close_takes_nothing_from_collateral_whose_collapse_is_reported() {
+    let debt = bad_debt_after_a_close_near_the_mark(|it| it.report_price(FERRO, "0.001"));
+    assert_eq!(debt, Usd::ZERO);
+}
+
+/// A known issue: a sound trader whose feed has died gives the same blocks.
+#[test]
+#[should_panic = "the close left bad debt"]
+fn a_close_takes_nothing_from_collateral_whose_collapse_is_not_reported() {
+    let debt = bad_debt_after_a_close_near_the_mark(|desk| {
+        desk.dead_feeds = true;
+        desk.wait(Span::seconds(11));
+    });
+    assert_eq!(debt, Usd::ZERO, "the close left bad debt");
+}
+
 #[test]
 fn a_halt_acts_at_once_and_ends_with_the_next_report() {
     let mut desk = usual().with_thin_long();
