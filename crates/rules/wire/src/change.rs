@@ -73,18 +73,12 @@ changes! {
         DoubtfulSeizuresAreCovered,
         /// A retirement pays debts from the collateral that it retires.
         RetiredUnitsPayFirst,
-        /// A position that cannot be closed keeps its backing when its lien expires.
-        UnclosedPositionsStayBacked,
-        /// A mark that is in doubt costs a lapsed claim's owner nothing.
-        WrongMarksSellNothing,
 
         // Links and clocks.
         /// Any echo of the current term that lowers the bound on a ledger's height is taken.
         EveryEchoBounds,
         /// No minority of reporters times an outage, and no read or order counts credit until its link answers.
         OutagesNeedAgreement,
-        /// Nobody is closed out for an outage while its grace runs.
-        GraceAwaitsLinks,
 
         // Repairs and restores.
         /// A repair values units at a sure price from after the restore, counts them under any cap, and buys no held ones.
@@ -121,8 +115,6 @@ changes! {
         SweepsSettleOnce,
         /// A rebate is at most what the taker can pay.
         RebatesArePaidFor,
-        /// New units back risk only once a report has followed their lock.
-        LocksAwaitAReport,
         /// A close spends no value that is in doubt.
         ClosesSpareDoubt,
 
