@@ -5,7 +5,7 @@
 //! market is sure of that only within its share of the spare margin. The shares add up to no more than
 //! the whole. A fill that needs more than its share is not refused, but contested.
 
-use wire::{Change, MarketStatus, NewOrder, Price, Rate, Refusal, Side, Usd};
+use wire::{MarketStatus, NewOrder, Price, Rate, Refusal, Side, Usd};
 
 use super::fills::{Deal, Party};
 use super::form::needs_margin;
