@@ -336,24 +336,6 @@ impl AccountRef<'_> {
         self.account.holdings.iter().filter(|it| self.link(it).is_dark()).map(lost).sum()
     }
 
-    /// Solvency once every fall that is being reported of its collateral is believed.
-    pub(crate) fn reported_solvency(&self, standing: &Standing) -> Usd {
-        let fall = |holding: &Holding| {
-            let asset = self.asset(holding);
-            let reliable = holding.live() + holding.lapsed() - self.sealed_claims(holding);
-            // Solvency has the others at the reported price already.
-            let units = self.vouched_for(asset, reliable);
-            asset.fetch(units)
-                - worth_floor(units, asset.pricing.reported_low(), asset.terms.conversion_fee)
-        };
-        let holdings = self.account.holdings.iter().filter(|holding| !holding.is_pending());
-        let fallen: Usd = holdings.filter(|it| self.asset(it).has_fallen()).map(fall).sum();
-        match fallen > Usd::ZERO && self.shared.has(Change::ClosesSpareDoubt) {
-            true => standing.solvency() - fallen,
-            false => standing.solvency(),
-        }
-    }
-
     /// Solvency at the worse values, without the liens on dark links that may have expired.
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
         let late = |holding: &Holding| match self.link(holding).is_dark() {

@@ -115,8 +115,6 @@ changes! {
         SweepsSettleOnce,
         /// A rebate is at most what the taker can pay.
         RebatesArePaidFor,
-        /// A close spends no value that is in doubt.
-        ClosesSpareDoubt,
 
         // Funding.
         /// Only orders that others could trade with move the funding rate.

@@ -112,8 +112,7 @@ impl Matcher<'_> {
             (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, now.maintenance.0);
         let is_unsure = standing.is_unsure() || withheld > Usd::ZERO;
         let is_near = is_unsure && loss <= share_floor(deal.notional, NEAR_MARK);
-        let solvency = || account.with_staged(|it| it.reported_solvency(&standing));
-        if !(keeps_ratio || is_near && solvency() + change >= Usd::ZERO) {
+        if !(keeps_ratio || is_near && standing.solvency() + change >= Usd::ZERO) {
             margin?;
         }
         // Another market may be spending all that is above initial margin.
