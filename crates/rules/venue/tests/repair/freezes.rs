@@ -178,3 +178,16 @@ fn retired_keys_force_one_repair_that_moves_no_money_and_no_second() {
     assert_eq!(world.freezes(), [None, None]);
     world.assert_sound();
 }
+
+#[test]
+#[should_panic = "retired keys froze the link"]
+fn retired_keys_force_no_repair() {
+    let mut world = World::new();
+    let mut thief = world.clone();
+    rotate(&mut world, "second");
+    world.relay();
+    thief.suspend_at_home();
+    thief.pass(Span::seconds(1));
+    world.block(thief.home.proofs_for(&thief.venue, 0), vec![]);
+    assert_eq!(world.freezes(), [None, None], "retired keys froze the link");
+}

@@ -49,6 +49,7 @@ mod stops;
 mod sub_accounts;
 mod sweeps;
 mod threads;
+mod unprevented_losses;
 mod unsure_units;
 mod upgraded_orders;
 mod usual;
