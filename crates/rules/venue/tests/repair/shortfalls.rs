@@ -591,3 +591,14 @@ fn no_history_of_a_family_costs_the_fund_anything_once_its_shortfalls_are_charge
     }
     assert!(charged > 10, "only {charged} were charged");
 }
+
+/// An open bug: `journal/bugs/restored-venue-trades-before-its-last-repair.md`.
+#[test]
+#[should_panic = "it filled an order"]
+fn nothing_fills_before_a_forgotten_ledger_is_added_again() {
+    let mut world = with_a_forgotten_ledger();
+    world.repair(NO_LIMIT);
+    let traded =
+        world.order(BOB, Side::Sell, 1, 100).and_then(|_| world.order(ANN, Side::Buy, 1, 100));
+    assert!(traded.is_err(), "it filled an order");
+}
