@@ -231,7 +231,7 @@ fn bad_debt_after_a_close_near_the_mark(collapse: fn(&mut Desk)) -> Usd {
 #[should_panic = "the close left bad debt"]
 fn a_close_takes_nothing_from_collateral_whose_collapse_is_reported() {
     let debt = bad_debt_after_a_close_near_the_mark(|it| it.report_price(FERRO, "0.001"));
-    assert_eq!(debt, Usd::ZERO);
+    assert_eq!(debt, Usd::ZERO, "the close left bad debt");
 }
 
 /// A known issue: a sound trader whose feed has died gives the same blocks.
