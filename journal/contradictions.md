@@ -3,7 +3,7 @@
 An independent reading of 0.3.0 found 29 contradictions: 20 about the core (C), and 9 about clients and operators (E).
 
 **Ran** means one run on real processes, with three ledgers of five replicas and one reporter. The seizure window was 16 s, except in C12 (40 s) and C20 (the default).
-**Read** means that only pages and the journal were compared. No test was added, so the four new [known issues](../docs/known-issues.md) have none, and no fix was tried for them.
+**Read** means that only pages and the journal were compared. C4 has since been [fixed](bugs/agent-cancels-a-relatives-order.md). C2, C11 and C12 are [known issues](../docs/known-issues.md), each after a failed attempt.
 
 | | Question | How | Verdict | Change |
 | --- | --- | --- | --- | --- |

@@ -45,7 +45,9 @@ Clients and tools:
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
 - A Rust client of the replicas forgets a command whose call has ended, so a late copy could run after a later command. `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
-- Sealing a converted history once ran out of the documented fifth of spare disk. That figure left out the scratch file that sorts a segment, whose size has not been measured.
+- While the venue is down, a collateral statement counts a retired ledger as silent.
+- In a record of requests, two triggers had not fired after two reports at their level. They may have awaited their entries.
+- `--found` may set a sound folder aside during a read error. `has_left` may excuse a retired ledger that paid out after the backup.
 
 ## Checks that are looser than the rule
 

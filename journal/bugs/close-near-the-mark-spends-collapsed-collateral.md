@@ -6,9 +6,7 @@
 
 **Cause.** A close within 0.25% of the mark needed solvency only at the last accepted prices.
 
-**Fix.** In part. From version 5, an order's fill also needs solvency at any lower price that is being reported for its collateral.
-If the feed has died, nothing tells a collapse from a sound asset, and allowing only the mark or better trapped sound traders. Forced closes are unchanged.
+**Fix.** None. Requiring solvency at any lower reported price was built, and stopped this case. It was withdrawn, since a wrong report could then block a sound trader's stop-loss, against a guarantee.
+If the feed has died, nothing tells a collapse from a sound asset, and allowing only the mark or better trapped sound traders.
 
-**Cost.** While a wrong report shows an account as insolvent, its orders close only at the mark or better. Neither the audit nor the money search checks the new rule.
-
-**Test.** `a_close_takes_nothing_from_collateral_whose_collapse_is_reported`. Expected to fail: `a_close_takes_nothing_from_collateral_whose_collapse_is_not_reported`.
+**Test.** `a_close_takes_nothing_from_collateral_whose_collapse_is_reported` and `a_close_takes_nothing_from_collateral_whose_collapse_is_not_reported` are expected to fail.

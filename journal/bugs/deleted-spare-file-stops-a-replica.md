@@ -1,0 +1,11 @@
+# Deleting a spare file stops a replica
+
+**Found by:** an independent test of the operators' tools.
+
+**How it showed:** After `blank-N` was deleted, the replica exited with `disk_failed`. 0.3.0 does too.
+
+**Cause:** That file is not written back, and the next segment is made from it.
+
+**Fix:** None was tried.
+
+**Test:** None.

@@ -1,0 +1,11 @@
+# A standby stops when its copy is deleted
+
+**Found by:** an independent test of the operators' tools.
+
+**How it showed:** It exited instead of fetching a new copy. 0.3.0 does too.
+
+**Cause:** Writing into the missing folder counts as fatal.
+
+**Fix:** None was tried.
+
+**Test:** None.
