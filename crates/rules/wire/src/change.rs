@@ -31,6 +31,21 @@ macro_rules! changes {
 }
 
 changes! {
+    V6 {
+        /// A lien ends a fixed time after its owner's expiry.
+        Overtime,
+        /// A lock backs new risk without waiting for the next price report.
+        LocksCountAtOnce,
+        /// A restored ledger stays closed until its operators reopen it.
+        ClosedUntilReopened,
+        /// A due stop gets its try before a liquidation, which spares the stops on what it leaves open.
+        StopsProtectPositions,
+        /// A bracket's leg gets past any number of its relatives' orders.
+        LegsPassRelatives,
+        /// Closes in several markets cannot count the same solvency toward their rebates.
+        RebatesNeedMargin,
+    }
+
     V5 {
         // Commands and orders.
         /// A command is authorised once, as it starts, and gets one result for each instruction.

@@ -19,9 +19,11 @@ impl Version {
     pub const V3: Self = Self(3);
     /// The rules of release 0.3.0.
     pub const V4: Self = Self(4);
+    /// The rules of release 0.4.0.
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
     /// The newest that this program knows.
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 
     pub const fn number(self) -> u16 {
         self.0
