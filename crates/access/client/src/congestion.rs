@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
 use wire::stream::Request;
 use wire::{Key, OVERTAKEN_MAX, Refusal, ShedOrder};
 
-use crate::overtaking::Cancel;
+use crate::overtaking::{Cancel, ShedOrders};
 
 const WAIT_MAX: Duration = Duration::from_micros(host::shedding::WAIT_MAX);
 
@@ -27,7 +26,7 @@ pub(crate) struct Trade {
 }
 
 #[derive(Default)]
-pub(crate) struct Congestion(ShedOrders<ShedOrder>);
+pub(crate) struct Congestion(ShedOrders);
 
 impl Congestion {
     /// Sheds the trade of call `id`, or returns any request that must go just ahead of it.
@@ -41,12 +40,12 @@ impl Congestion {
         if let Some(order) = order
             && queued_at.elapsed() > WAIT_MAX * (1 + u32::from(is_alone))
         {
-            self.0.add(&signer.0, id, order.weight(), order);
+            self.0.add(&signer, id, order);
             return Err(Refusal::Overloaded);
         }
         let Some((cancel, earlier)) = overtaken else { return Ok(None) };
-        let here = self.0.take_before(&signer.0, id, OVERTAKEN_MAX, |it| cancel.bars(it));
-        let orders = Vec::from_iter(here.into_iter().chain(earlier));
+        let here = self.0.take(&signer, id, &cancel, OVERTAKEN_MAX).orders;
+        let orders = Vec::from_iter(here.into_iter().map(|it| it.1).chain(earlier));
         Ok((!orders.is_empty()).then_some(Request::Shed { signer, orders }))
     }
 }

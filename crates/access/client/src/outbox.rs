@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use host::shed_orders::ShedOrders;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
@@ -22,7 +21,7 @@ use wire::{Action, Command, CommandKind, Key, OVERTAKEN_MAX, ShedOrder, Stamp};
 
 use crate::Connection;
 use crate::congestion::Trade;
-use crate::overtaking::Cancel;
+use crate::overtaking::{Cancel, Numbered, ShedOrders};
 
 #[derive(Default)]
 pub(crate) struct Outbox(Mutex<Queue>);
@@ -37,15 +36,12 @@ struct Queue {
     connection: Option<Connection>,
     /// The last command that `connection` has carried.
     sent_through: u64,
-    shed: ShedOrders<Numbered>,
+    shed: ShedOrders,
     /// The deadlines and numbers of the commands that stay although their calls have ended.
     abandoned: BTreeSet<(Stamp, u64)>,
     /// What `last_number` was when a gateway last had a command run in time.
     last_number_at_run: u64,
 }
-
-/// A shed order, with its place among the commands.
-type Numbered = (u64, ShedOrder);
 
 struct Queued {
     request: Bytes,
@@ -129,7 +125,7 @@ impl Queue {
     }
 
     fn keep_shed(&mut self, signer: &Key, (number, order): Numbered) {
-        self.shed.add(&signer.0, number, order.weight(), (number, order));
+        self.shed.add(signer, number, order);
     }
 
     /// Leaves to its signer's next cancel whatever a command was to bar.
@@ -144,11 +140,11 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, number: u64, shed: &mut ShedOrders<Numbered>, connection: &Connection) {
+    fn send(&mut self, number: u64, shed: &mut ShedOrders, connection: &Connection) {
         let mut trade = self.trade.clone();
         if let Some(Trade { signer, overtaken: Some((cancel, orders)), .. }) = &mut trade {
             let most = OVERTAKEN_MAX - self.taken.iter().map(|it| it.1.weight()).sum::<usize>();
-            self.taken.extend(shed.take_before(&signer.0, number, most, |it| cancel.bars(&it.1)));
+            self.taken.extend(shed.take(signer, number, cancel, most).orders);
             orders.extend(self.taken.iter().map(|it| it.1.clone()));
         }
         self.answer = Some(connection.submit_encoded(self.request.clone(), trade));

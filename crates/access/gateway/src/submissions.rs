@@ -6,12 +6,11 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use client::overtaking::Cancel;
+use client::overtaking::{Cancel, ShedOrders};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use host::Host;
-use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
 use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
 
@@ -40,7 +39,7 @@ pub struct Submissions {
     checks: Checks<Arrival>,
     last_number: u64,
     /// These may be forged, so only a cancel on this connection takes them along.
-    shed: ShedOrders<ShedOrder>,
+    shed: ShedOrders,
     forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Receipt, Refusal>)>>,
 }
 
@@ -86,7 +85,7 @@ impl Submissions {
 
     fn note_shed(&mut self, arrival: &Arrival) {
         if let Some(order) = &arrival.order {
-            self.shed.add(&arrival.signer.0, arrival.number, order.weight(), order.clone());
+            self.shed.add(&arrival.signer, arrival.number, order.clone());
         }
     }
 
@@ -113,10 +112,8 @@ impl Submissions {
                 Err(Refusal::Overloaded) => self.note_shed(&arrival),
                 Ok(command) if command.command().action.takes_orders_back() => {
                     let cancel = Cancel::of(command.command());
-                    let overtaken = self
-                        .shed
-                        .take_before(&signer.0, number, OVERTAKEN_MAX, |it| cancel.bars(it));
-                    for order in overtaken.into_iter().rev() {
+                    let overtaken = self.shed.take(&signer, number, &cancel, OVERTAKEN_MAX);
+                    for (_, order) in overtaken.orders.into_iter().rev() {
                         self.upstream.leader.note_shed(&signer, order);
                     }
                 }

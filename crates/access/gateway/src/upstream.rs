@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use client::overtaking::ShedOrders;
 use client::{At, Ledger};
-use host::shed_orders::ShedOrders;
 use host::shedding::Shedding;
 use host::turns::{Caller, Turn, Turns};
 use parking_lot::Mutex;
@@ -46,7 +46,7 @@ pub struct Upstream {
     /// How long orders may wait for their signature checks here.
     pub(crate) shedding: Arc<Mutex<Shedding>>,
     /// The room that connections share for the orders that they shed unchecked.
-    pub(crate) shed: ShedOrders<ShedOrder>,
+    pub(crate) shed: ShedOrders,
     quota: Quota,
     queries: Arc<Semaphore>,
     /// By encoded request.

@@ -107,6 +107,39 @@ fn a_backlog_that_drains_within_a_second_sheds_nothing() {
 }
 
 #[test]
+fn a_load_that_was_served_before_an_overload_is_served_after_it() {
+    simulate(async |rig, traders| {
+        let (connection, ann) = (rig.connect().await, &traders[0]);
+        let mut cancels = real_cancels(rig, [ann].into_iter(), (1_200, 1)).await.into_iter();
+        // For 600 ms, a cancel and twenty orders each millisecond, which take a fifth of the thread.
+        let mut require_service = async || {
+            let mut calls = vec![];
+            for cancel in cancels.by_ref().take(600) {
+                for signed in rig.sign([cancel, (ann, trade(20, taking(Sell, 1, false)))]).await {
+                    let (sent, call) = (Instant::now(), connection.call(&Request::Submit(signed)));
+                    calls.push(tokio::spawn(async move { (call.await, sent.elapsed()) }));
+                }
+                sleep(millis(1)).await;
+            }
+            for (answer, wait) in join_all(calls).await.into_iter().map(Result::unwrap) {
+                assert!(matches!(answer, Some(Response::Receipt(Receipt { outcome: Ok(_), .. }))));
+                assert!(wait <= millis(WAIT_MAX), "a command waited {wait:?}");
+            }
+        };
+        require_service().await;
+
+        let closes = rig.sign(each(&traders[..1], 8_000, trade(20, taking(Buy, 1, true)))).await;
+        let calls =
+            Vec::from_iter(closes.into_iter().map(|it| connection.call(&Request::Submit(it))));
+        let mut answers = join_all(calls).await;
+        answers.retain(|it| *it == Some(Response::Refused(Refusal::Overloaded)));
+        assert!(answers.len() >= 2_000, "only {} closes were shed", answers.len());
+        sleep(millis(500)).await;
+        require_service().await;
+    });
+}
+
+#[test]
 fn strangers_who_name_a_traders_account_take_none_of_its_share() {
     simulate(async |rig, traders| {
         let (account, instructions) = (Some(traders[0].public()), vec![LOW_BID; 100]);

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use client::overtaking::ShedOrders;
 use host::share::Share;
-use host::shed_orders::ShedOrders;
 use host::turns::Caller;
 use host::{Listener, Throttle};
 use tokio::task::JoinSet;
