@@ -38,10 +38,10 @@ pub const VERSION_MESSAGES: u64 = 2;
 pub const PATIENCE: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);
 
-/// Waits until the machine has room for another cluster: one for every eight cores.
+/// Waits until the machine has room for another cluster: one for every three cores.
 pub async fn turn() -> SemaphorePermit<'static> {
     static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
-        Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(8))
+        Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(3))
     });
     TURNS.acquire().await.unwrap()
 }
