@@ -1,4 +1,4 @@
-# A restore from a second backup can replace a day's first statement with a later one
+# A restore from a second backup replaced a day's first statement with a later one
 
 **Found by:** following up a lead.
 
@@ -6,6 +6,6 @@
 
 **Cause:** A restore assumes that the backup's statement is the earlier.
 
-**Fix:** None has been tried. The restore should compare the venue's stamps in the two, which `history` cannot yet read.
+**Fix:** A restore, and a backup by hand, read the venue's stamp in both statements and keep the earlier. One that cannot be decoded comes last. With equal stamps, the one with a checksum stays.
 
-**Test:** `a_restore_from_a_second_backup_keeps_the_days_first_statement` in `history` is expected to fail.
+**Test:** `a_restore_from_a_second_backup_keeps_the_days_first_statement` in `history`.

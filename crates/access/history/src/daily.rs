@@ -8,7 +8,9 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use backing::Statement;
 use sha2::{Digest, Sha256};
+use wire::Stamp;
 
 use crate::{Error, durable};
 
@@ -29,10 +31,9 @@ enum State {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Existing {
     Trust,
-    /// Reads them, and replaces any that is damaged.
+    /// Reads them, and replaces any that is damaged or was made later. A gateway that lacks the
+    /// day's statement makes another, so two folders may have different ones.
     Mend,
-    /// Also sets aside any that differs, since a gateway that lacks the day's statement makes another.
-    Replace,
 }
 
 /// Writes a statement and its checksum. Each is synced and read back before it takes its name.
@@ -70,15 +71,12 @@ pub(crate) fn copy(
                 write_with_checksum(&copy, &fs::read(&original)?)?;
                 *copied += 1;
             }
-            // Where neither has a checksum, the original may be the one that is damaged.
-            (State::Sound, _) | (State::Unchecked, State::Sound)
-                if existing == Existing::Replace =>
-            {
-                let (first, remade) = (fs::read(&original)?, fs::read(&copy)?);
-                if first != remade {
-                    let aside = format!("replaced-{}", hex::encode(&Sha256::digest(&remade)[..4]));
-                    write(&copy.with_added_extension(aside), &remade)?;
-                    write_with_checksum(&copy, &first)?;
+            states if existing == Existing::Mend => {
+                let (offered, kept) = (fs::read(&original)?, fs::read(&copy)?);
+                if offered != kept && rank(&offered, states.0) < rank(&kept, states.1) {
+                    let aside = format!("replaced-{}", hex::encode(&Sha256::digest(&kept)[..4]));
+                    write(&copy.with_added_extension(aside), &kept)?;
+                    write_with_checksum(&copy, &offered)?;
                     *copied += 1;
                 }
             }
@@ -88,6 +86,13 @@ pub(crate) fn copy(
         _ = add_checksum(&copy, &original).and_then(|()| add_checksum(&original, &copy));
     }
     result
+}
+
+/// Of a day's statements, the one to keep has the lowest rank: the earliest stamp that the venue
+/// signed. Two with the same stamp differ by damage, so the one with a checksum comes first.
+fn rank(bytes: &[u8], state: State) -> (Stamp, bool) {
+    let stamp = Statement::from_bytes(bytes).map(|it| it.venue.certified.state.block.stamp);
+    (stamp.unwrap_or(Stamp(u64::MAX)), state != State::Sound)
 }
 
 pub(crate) fn verify(history: &Path) -> Result<(), Error> {
@@ -118,7 +123,7 @@ fn state(path: &Path) -> io::Result<State> {
     }
     let sum = fs::read(checksum_path(path))?;
     durable::evict(&File::open(path)?)?;
-    let is_sound = fs::read(path).is_ok_and(|it| checksum(&it) == sum);
+    let is_sound = durable::false_if_damaged(fs::read(path).map(|it| checksum(&it) == sum))?;
     Ok(if is_sound { State::Sound } else { State::Damaged })
 }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
 
 /// Sees each file or folder that is about to be synced, so that a test can model a power cut.
 #[cfg(feature = "faults")]
@@ -76,4 +77,25 @@ pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
 
 pub(crate) fn misread(copy: &Path) -> io::Error {
     io::Error::other(format!("{} did not read back as it was written", copy.display()))
+}
+
+/// Whether a read failed because of what is stored: a bad sector, a failed checksum of the file
+/// system's own, or a folder in the file's place. Too many open files or no permission is no damage.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    let damage =
+        [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::NODATA, Errno::ILSEQ, Errno::ISDIR];
+    Errno::from_io_error(error).is_some_and(|it| damage.contains(&it))
+}
+
+/// Takes damage for a failed check, and passes any other error on.
+pub(crate) fn false_if_damaged(check: io::Result<bool>) -> io::Result<bool> {
+    check.or_else(|error| if is_damage(&error) { Ok(false) } else { Err(error) })
+}
+
+#[test]
+fn only_errors_of_the_stored_data_are_damage() {
+    assert_eq!(false_if_damaged(Err(Errno::IO.into())).ok(), Some(false));
+    for passing in [Errno::MFILE, Errno::NFILE, Errno::ACCESS, Errno::NOMEM, Errno::STALE] {
+        assert!(false_if_damaged(Err(passing.into())).is_err(), "{passing}");
+    }
 }

@@ -31,6 +31,8 @@ pub enum Error {
          put it back with `tidewater history restore`"
     )]
     SegmentDamaged { name: String, why: String },
+    #[error("segment {name} of the history could not be read: {error}")]
+    SegmentUnreadable { name: String, error: std::io::Error },
     #[error(
         "{path} is damaged: {why}; move it away, and then restore it if it is a gateway's, \
          or back up again if it is a backup's"

@@ -156,7 +156,7 @@ fn read_part(segment: &Segment, path: &Path, extent: Extent) -> Result<Vec<u8>, 
         Err(error) => Err(match error.kind() {
             io::ErrorKind::NotFound => Error::Absent(segment.into()),
             io::ErrorKind::UnexpectedEof => segment.damaged("it is cut short"),
-            _ => segment.damaged(error),
+            _ => segment.unreadable(error),
         }),
     }
 }

@@ -127,6 +127,13 @@ impl Segment {
         !period.starts_after(self.end) && !period.has_ended_by(self.start)
     }
 
+    pub fn unreadable(&self, error: std::io::Error) -> Error {
+        match crate::durable::is_damage(&error) {
+            true => self.damaged(error),
+            false => Error::SegmentUnreadable { name: self.name(), error },
+        }
+    }
+
     pub fn damaged(&self, why: impl ToString) -> Error {
         Error::SegmentDamaged { name: self.name(), why: why.to_string() }
     }

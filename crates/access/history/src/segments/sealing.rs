@@ -190,11 +190,14 @@ impl Sealer {
     fn read_back(&mut self, segment: &Segment, folder: &Path) -> Result<(), Error> {
         let file = match File::open(segment.path(folder)) {
             Err(_) if segment.tombstone(folder).exists() => return Ok(()),
-            file => file.map_err(|error| segment.damaged(error))?,
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                return Err(segment.damaged(error));
+            }
+            file => file.map_err(|error| segment.unreadable(error))?,
         };
         if self.verified != segment.number {
             durable::sync_file(&file).and_then(|()| durable::sync(folder))?;
-            if !is_sound(&file, segment) {
+            if !is_sound(&file, segment).map_err(|error| segment.unreadable(error))? {
                 return Err(segment.damaged("it differs from its SHA-256"));
             }
             self.verified = segment.number;

@@ -172,3 +172,15 @@ fn no_flipped_bit_in_a_liens_head_hides_a_receipt_before_or_after_its_next_one()
     }
     assert!(refused > 100, "only {refused} flips struck the head");
 }
+
+#[test]
+fn a_segment_that_cannot_be_opened_is_not_reported_as_damaged() {
+    let (folder, writer, _) = crate::segments::sealed();
+    let file = &crate::segments::files(&folder)[0];
+    // A link to itself fails to open even for root, as a file with no permission does for others.
+    fs::remove_file(file).unwrap();
+    std::os::unix::fs::symlink(file, file).unwrap();
+    let lines = writer.history().statement(ADA, crate::traffic::blocks(0, 20), None);
+    let error = text(lines).unwrap_err();
+    assert!(matches!(error, Error::SegmentUnreadable { .. }) && !error.is_damage(), "{error}");
+}

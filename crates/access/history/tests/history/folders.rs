@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 use tidewater_history::SegmentState::*;
-use tidewater_history::{Error, Folder, Outcome, Period, SegmentState, Writer, daily};
+use tidewater_history::{Error, Folder, Outcome, Period, SegmentState, Writer};
 use wire::Stamp;
 
 use crate::fixture::deployment;
@@ -22,10 +22,6 @@ pub fn states(it: &TempDir) -> Vec<SegmentState> {
 /// How many were done, and how many failed.
 pub fn counts(outcome: Result<Outcome, Error>) -> [usize; 2] {
     outcome.map(|it| [it.done.len(), it.failed.len()]).unwrap()
-}
-
-fn day(it: &TempDir) -> std::path::PathBuf {
-    it.path().join("backing/2027-01-07.backing")
 }
 
 pub fn backup_of(data: &TempDir) -> TempDir {
@@ -135,81 +131,6 @@ fn segments_with_no_live_file_are_not_taken_for_an_empty_history() {
     assert_eq!(counts(folder(&backup).restore(data.path(), None)), [0, 0]);
     let writer = Writer::open(data.path(), &deployment(1)).unwrap();
     assert_same(&traffic.answers(&writer.history()), &right);
-}
-
-#[test]
-fn the_daily_statements_of_backing_are_backed_up_and_restored() {
-    let (data, _writer, _) = sealed();
-    fs::create_dir(data.path().join("backing")).unwrap();
-    fs::write(day(&data), "at midnight").unwrap();
-    let (backup, new) = (backup_of(&data), tempfile::tempdir().unwrap());
-    fs::write(day(&data), "at noon").unwrap();
-    folder(&data).back_up(backup.path()).unwrap();
-    folder(&backup).restore(new.path(), None).unwrap();
-    assert_eq!(fs::read_to_string(day(&new)).unwrap(), "at midnight");
-}
-
-#[test]
-fn a_damaged_daily_statement_is_mended_from_its_other_copy_or_reported() {
-    let (data, _writer, _) = sealed();
-    fs::create_dir(data.path().join("backing")).unwrap();
-    fs::write(day(&data), "at midnight").unwrap();
-    let backup = backup_of(&data);
-    let mend =
-        || [folder(&data).back_up(backup.path()), folder(&backup).restore(data.path(), None)];
-    for damaged in [&data, &backup] {
-        fs::write(day(damaged), "at mid").unwrap();
-        assert!(folder(damaged).verify(Period::default()).unwrap_err().is_damage());
-        assert_eq!(mend().map(counts), [[0, 0]; 2]);
-        assert_eq!([&data, &backup].map(|it| fs::read(day(it)).unwrap()), [b"at midnight"; 2]);
-    }
-    [&data, &backup].into_iter().for_each(|it| fs::write(day(it), "at mid").unwrap());
-    assert_eq!(mend().map(|it| it.unwrap_err().is_damage()), [true; 2]);
-}
-
-#[test]
-fn a_daily_statement_that_is_lost_fails_verify_and_restore_until_it_is_copied_again() {
-    let (data, _writer, _) = sealed();
-    daily::save(&day(&data), b"at midnight").unwrap();
-    let (backup, new) = (backup_of(&data), tempfile::tempdir().unwrap());
-    fs::remove_file(day(&backup)).unwrap();
-    assert!(folder(&backup).verify(Period::default()).unwrap_err().is_damage());
-    assert!(folder(&backup).restore(new.path(), None).unwrap_err().is_damage());
-    assert_eq!(folder(&data).keep_backup(backup.path(), 1).unwrap().statements, 1);
-    assert_eq!(folder(&backup).restore(new.path(), None).unwrap().statements, 1);
-}
-
-#[test]
-fn a_restore_sets_a_remade_daily_statement_aside_and_no_backup_takes_it() {
-    let (data, _writer, _) = sealed();
-    daily::save(&day(&data), b"at midnight").unwrap();
-    let backup = backup_of(&data);
-    daily::save(&day(&data), b"at noon").unwrap();
-    folder(&data).back_up(backup.path()).unwrap();
-    folder(&data).restore(backup.path(), None).unwrap();
-    let restore = || folder(&backup).restore(data.path(), None).unwrap().statements;
-    assert_eq!([restore(), restore()], [1, 0]);
-    assert_eq!([&data, &backup].map(|it| fs::read(day(it)).unwrap()), [b"at midnight"; 2]);
-    let mut kept = data.path().join("backing").read_dir().unwrap();
-    assert!(kept.any(|it| fs::read(it.unwrap().path()).unwrap() == b"at noon"));
-    assert_eq!(states(&data), [Present; 4]);
-}
-
-#[test]
-#[should_panic(expected = "the day's first statement was replaced")]
-fn a_restore_from_a_second_backup_keeps_the_days_first_statement() {
-    let (data, _writer, _) = sealed();
-    let backups = ["at midnight", "at noon"].map(|statement| {
-        daily::save(&day(&data), statement.as_bytes()).unwrap();
-        backup_of(&data)
-    });
-    for backup in &backups {
-        folder(backup).restore(data.path(), None).unwrap();
-    }
-    let mut kept = data.path().join("backing").read_dir().unwrap();
-    assert!(kept.any(|it| fs::read(it.unwrap().path()).unwrap() == b"at midnight"));
-    let served = fs::read_to_string(day(&data)).unwrap();
-    assert_eq!(served, "at midnight", "the day's first statement was replaced");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod absent;
 mod collateral;
 mod copies;
+mod daily;
 mod damage;
 mod fixture;
 mod folders;

@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::{TempDir, tempdir};
 use tidewater_history::SegmentState::*;
-use tidewater_history::{Error, Writer, daily};
+use tidewater_history::{Error, Writer};
 
 use crate::copies::drop_all;
 use crate::fixture::deployment;
@@ -195,30 +195,4 @@ fn an_old_backup_does_not_owe_a_segment_that_it_never_had_once_that_is_given_up(
     folder(&data).drop_segments(blocks(0, 10), None, |_| true).unwrap();
     assert_eq!(back_up(), [0, 0]);
     assert_eq!(states(&backup), [Dropped, Present, Present, Present]);
-}
-
-/// A day's statement once a backup from 0.3.0 has been restored over one that `remake` wrote.
-fn statement_after_restore(remake: fn(&std::path::Path, &[u8]) -> std::io::Result<()>) -> String {
-    let (data, _writer, _) = sealed();
-    let day = data.path().join("backing/1970-01-01.backing");
-    fs::create_dir(data.path().join("backing")).unwrap();
-    fs::write(&day, "at midnight").unwrap();
-    let backup = copy_of(data.path());
-    remake(&day, b"at noon").unwrap();
-    folder(&backup).restore(data.path(), None).unwrap();
-    assert_eq!(states(&data), [Present; 4]);
-    fs::read_to_string(day).unwrap()
-}
-
-#[test]
-fn an_old_backups_daily_statement_replaces_one_that_was_made_again() {
-    assert_eq!(statement_after_restore(daily::save), "at midnight");
-}
-
-/// A known limit: with no checksum on either side, the backup's may as well be damaged.
-#[test]
-#[should_panic(expected = "the remade statement stays")]
-fn an_old_backups_daily_statement_replaces_one_that_an_old_gateway_made_again() {
-    let restored = statement_after_restore(|path, bytes| fs::write(path, bytes));
-    assert_eq!(restored, "at midnight", "the remade statement stays");
 }

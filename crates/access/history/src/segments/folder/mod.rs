@@ -280,7 +280,7 @@ impl Folder {
 
     fn verified_state(&self, segment: &Segment) -> io::Result<SegmentState> {
         let Some(file) = self.open_file(segment)? else { return Ok(self.state(segment)) };
-        Ok(if is_sound(&file, segment) { self.state(segment) } else { SegmentState::Damaged })
+        Ok(if is_sound(&file, segment)? { self.state(segment) } else { SegmentState::Damaged })
     }
 
     /// The same once its bytes are on the disk, where another tool that copied it may not have put them.
@@ -297,7 +297,7 @@ impl Folder {
         let file = File::create(&draft)?;
         let is_copied = pour(&original, &file, segment).and_then(|is_original_sound| {
             durable::sync_file(&file)?;
-            match is_original_sound && !is_sound(&File::open(&draft)?, segment) {
+            match is_original_sound && !is_sound(&File::open(&draft)?, segment)? {
                 true => Err(durable::misread(&to)),
                 false => Ok(is_original_sound),
             }
@@ -393,8 +393,8 @@ fn blame(live_file: &Path, error: Error) -> Error {
 }
 
 /// Whether the disk has the bytes of `segment` in `file`. One that it cannot read is damaged too.
-pub(super) fn is_sound(file: &File, segment: &Segment) -> bool {
-    durable::evict(file).and_then(|()| pour(file, io::sink(), segment)).unwrap_or(false)
+pub(super) fn is_sound(file: &File, segment: &Segment) -> io::Result<bool> {
+    durable::false_if_damaged(durable::evict(file).and_then(|()| pour(file, io::sink(), segment)))
 }
 
 /// Copies a file, and says whether it is that of `segment`.

@@ -40,8 +40,7 @@ impl Folder {
                 }
             }
             own.require_room_for(self, period)?;
-            let existing = if own.is_backup { Existing::Mend } else { Existing::Replace };
-            daily::copy(&self.path, target, existing, &mut outcome.statements)
+            daily::copy(&self.path, target, Existing::Mend, &mut outcome.statements)
         })
     }
 
