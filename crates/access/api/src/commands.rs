@@ -44,8 +44,7 @@ struct OutcomeWanted {
 struct RevocationWanted {
     #[schema(max_items = 256)]
     orders: Vec<CommandId>,
-    /// One for each order. Without them, version 5 of the rules lists an order only once it has expired.
-    #[serde(default)]
+    /// One for each order.
     secrets: Vec<OrderSecret>,
     /// The identities that you can check, as for an outcome.
     replicas: Vec<Key>,
@@ -115,7 +114,7 @@ async fn outcome(
     Body(OutcomeWanted { command, replicas }, _): Body<OutcomeWanted>,
 ) -> Answer<SignedOutcome> {
     let upstream = gateway.upstream(ledger)?.clone();
-    Ok(Json(upstream.signed_outcome(command, replicas, stream::Dialect::Current).await?))
+    Ok(Json(upstream.signed_outcome(command, replicas).await?))
 }
 
 /// Make the shedding of orders final

@@ -15,9 +15,7 @@ use host::frame::{self, FrameReader, FrameWriter};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::DropGuard;
-use wire::stream::{
-    self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Dialect, Request, Response,
-};
+use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
 
 use crate::congestion::Trade;
@@ -145,13 +143,9 @@ impl Connection {
         deployment: DeploymentId,
         ledger: LedgerId,
     ) -> io::Result<Self> {
-        let hello = |it: Dialect| Request::Hello { version: it.version(), deployment, ledger };
+        let hello = Request::Hello { version: stream::VERSION, deployment, ledger };
         let greeting = async {
-            let mut greeted = greet(host, endpoint, leader, hello(Dialect::Current)).await?;
-            // A server of 0.2.0 refuses that version, and hangs up.
-            if let Err(Refusal::Invalid { .. }) = greeted {
-                greeted = greet(host, endpoint, leader, hello(Dialect::V2)).await?;
-            }
+            let greeted = greet(host, endpoint, leader, hello).await?;
             greeted.map_err(|why| {
                 let is_lacking = matches!(why, Refusal::UnknownLedger { .. });
                 let kind = if is_lacking { LACKS_LEDGER } else { io::ErrorKind::Other };

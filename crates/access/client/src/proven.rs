@@ -65,9 +65,8 @@ pub(crate) struct Verifier {
     direct: Option<Box<Verifier>>,
 }
 
-/// Release 0.2.0 cannot read the request.
 fn means_no_proofs(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::NotActivated { .. } | Refusal::Malformed { .. })
+    matches!(refusal, Refusal::NotActivated { .. })
 }
 
 /// The least stamp that a later state can have.

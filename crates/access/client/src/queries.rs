@@ -70,7 +70,7 @@ impl Ledger {
         last_change(operation: Box<Operation>): LastChange -> LastChange(u64);
         /// Either ledger, from version 3: the operators' signed replacements and repairs, oldest first.
         mandates(): Mandates -> Mandates(Vec<Signed>);
-        /// Either ledger: its active and supported versions. Release 0.2.0 refuses it as malformed.
+        /// Either ledger: its active and supported versions.
         versions(): Versions -> Versions(Versions);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
 use wire::stream::{Consistency, Request, Response};
-use wire::{Query, Refusal, Version, View};
+use wire::{Query, View};
 
 use crate::{Endpoint, Ledger};
 
@@ -49,15 +49,8 @@ impl Ledger {
                     Some((Some(it.active), it.supported))
                 }
                 _ if self.uses_gateway() => None,
-                // Release 0.2.0 cannot read that question, and 0.3.0 cannot read the next.
-                Response::Refused(Refusal::Malformed { .. }) => {
-                    Some((Some(Version::V3.number()), Version::V3.number()))
-                }
                 _ => match connection.call(&Request::Supported).await? {
                     Response::Supported(version) => Some((None, version)),
-                    Response::Refused(Refusal::Malformed { .. }) => {
-                        Some((None, Version::V4.number()))
-                    }
                     _ => None,
                 },
             }

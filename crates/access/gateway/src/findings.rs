@@ -29,8 +29,8 @@ impl Gateway {
     }
 }
 
-/// What 0.2.0 says of a record of a newer version of the rules.
-const OTHER_VERSION: &str = "check that it runs the same version";
+/// What a program says of a record of a newer version of the rules.
+const OTHER_VERSION: &str = "needs a newer Tidewater";
 
 impl HistoryStatus {
     /// A ledger that commits nothing has its own finding, and its history is not blamed for waiting.

@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, Dialect, Evidence, Request, Response};
+use wire::stream::{Consistency, Evidence, Request, Response};
 use wire::*;
 
 use crate::evidence::Prover;
@@ -210,12 +210,11 @@ impl Upstream {
         self: Arc<Self>,
         command: CommandId,
         replicas: Vec<Key>,
-        dialect: Dialect,
     ) -> Result<SignedOutcome, Refusal> {
         Refusal::unless_within("replicas", replicas.len(), KEYS)?;
         let turn = turn(&self.queries).await?;
         to_its_end(async move {
-            let signed = self.follower.signed_outcome_in(dialect, command, &replicas).await;
+            let signed = self.follower.signed_outcome(command, &replicas).await;
             drop(turn);
             signed.map_err(client::Error::into_refusal)
         })

@@ -366,10 +366,5 @@ pub async fn shortfalls(venue: &Ledger) -> Result<ShortfallPage> {
 }
 
 async fn runs(ledger: &Ledger, change: Change) -> Result<bool> {
-    match ledger.versions().await {
-        Ok(versions) => Ok(versions.value.active >= change.since().number()),
-        // Release 0.2.0 does not know the query.
-        Err(error) if error.code() == "malformed" => Ok(false),
-        Err(error) => Err(error.into()),
-    }
+    Ok(ledger.versions().await?.value.active >= change.since().number())
 }

@@ -67,7 +67,11 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
         .chain([
             Request::Evidence(Evidence::State { from: Stamp(1), records: Selection::All }),
             Request::Log { after: Some((1, 2)) },
-            Request::Revoke { orders: orders.clone(), replicas: vec![replica.public()] },
+            Request::RevokeOwn {
+                orders: orders.clone(),
+                secrets: vec![OrderSecret([1; 8])],
+                replicas: vec![replica.public()],
+            },
             Request::Revoked { orders: orders.clone() },
         ])
         .chain(

@@ -22,6 +22,9 @@ impl Version {
     /// A ledger moves as far as this version by itself. Each later one must be activated.
     pub const LAST_AUTOMATIC: Self = Self::V3;
 
+    /// The newest version of the previous release, which is the only one that this program runs beside.
+    pub const PREVIOUS_RELEASE: Self = Self::V5;
+
     /// Whether it brings a new form of price report, which reporters must be upgraded to send.
     pub fn changes_reports(self) -> bool {
         self == Self::V4
@@ -56,7 +59,7 @@ impl RequestId {
     }
 }
 
-/// What 0.2.0 knew needs no activation, and old logs must replay as they ran.
+/// What version 3 knew needs no activation, and old logs must replay as they ran.
 const ALWAYS: Version = Version::V1;
 
 impl Action {

@@ -113,3 +113,18 @@ impl Message {
         }
     }
 }
+
+impl Refusal {
+    /// The form in which [`Message::ReleaseRefused`] carries it. A ledger skips a message that it cannot
+    /// decode, so a refusal that version 3 of the rules lacks keeps only its text and whether to retry.
+    pub fn for_link(self) -> Self {
+        const VARIANTS_IN_VERSION_3: u8 = 59;
+        if encode(&self)[0] < VARIANTS_IN_VERSION_3 {
+            self
+        } else if self.is_retryable() {
+            Self::unavailable(&self)
+        } else {
+            Self::invalid(&self)
+        }
+    }
+}

@@ -3,15 +3,17 @@
 //! Each frame is a little-endian `u32` length and one encoded [`Call`] or [`Answer`]. The client
 //! numbers its calls and may have many in flight. The first is always [`Request::Hello`].
 //!
-//! `Hello` names the version of the stream, which is the connection's [`Dialect`]. Version 3 only
-//! extends version 2, so a client decodes both alike, and only a server has to translate:
+//! `Hello` names the version of the stream. Programs of the previous release speak the same one:
 //!
-//! - A new variant goes last in its enum. `v2.rs` says what a caller of version 2 gets in its place.
+//! - A new variant goes last in its enum, and a retired variant's number is never used again.
 //! - A new field of a view goes after the rest of the answer. `added.rs` lists those.
-//! - `v2/tests.rs` pins version 2's layouts, and fails if either of those two steps is left out.
+//! - The previous release can read neither, so none is sent unasked before a newer version of the
+//!   rules is activated.
+//! - `released/` pins that release's layouts.
 
 mod added;
-mod v2;
+#[cfg(test)]
+mod released;
 
 use std::io;
 
@@ -20,8 +22,8 @@ use bytes::Bytes;
 use crate::derives::*;
 use crate::*;
 
-/// The version of this protocol. Servers also speak version 2, which is that of Tidewater 0.2.0.
-pub const VERSION: u16 = Dialect::Current.version();
+/// The version of this protocol. Servers speak no other.
+pub const VERSION: u16 = 3;
 /// The largest frame that a server reads.
 pub const CALL_BYTES_MAX: usize = 1 << 20;
 /// The largest frame that a client reads.
@@ -59,11 +61,11 @@ pub struct Answer {
     pub response: Response,
 }
 
-/// This copies the response, which [`Dialect::write`] does not.
+/// This copies the response, which [`Response::write`] does not.
 impl BorshSerialize for Answer {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&self.id, writer)?;
-        writer.write_all(&Dialect::Current.encode(self.response.clone()))
+        writer.write_all(&self.response.clone().into_bytes())
     }
 }
 
@@ -75,6 +77,7 @@ impl BorshDeserialize for Answer {
     }
 }
 
+/// Numbers 16, 20 and 25 are retired.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -118,18 +121,14 @@ pub enum Request {
     Resume { topic: Topic, from: Resume },
     /// To a replica. Answered by `Export`s whose pages, joined, are its whole state after the next
     /// block. Only the same release can read them.
-    // Number 16 was a command with an authenticator, and is never used again.
     State = 17,
     /// `Deliver`, from a relay that sends on without waiting. Answers may then come a few together.
     DeliverPipelined(Proof),
     /// Answered by `Outcome`. A gateway has one of these `replicas` sign it, if any still serves.
     Outcome { command: CommandId, replicas: Vec<Key> },
-    /// To a replica. `Outcome`, on behalf of a caller of version 2. The receipt is signed, so a
-    /// gateway cannot translate it.
-    OutcomeForV2 { command: CommandId },
     /// To a follower, before `Hello`. It gets no answer. The follower passes the rest of the connection
     /// on to its leader, if that has this identity, and otherwise hangs up.
-    Forward { leader: Key },
+    Forward { leader: Key } = 21,
     /// Best sent to a follower, from version 4 of the rules. Answered by `Evidence`.
     Evidence(Evidence),
     /// To a replica that does not lead. Answered by `Log`s with the committed entries `after` the one of
@@ -139,17 +138,15 @@ pub enum Request {
     /// To a replica. Answered like `Export`, with the state after the first block of the latest
     /// restore that it executed.
     RestoredExport,
-    /// To a gateway, at the venue. It revokes these orders, and answers as `Revoked` is answered. One of
-    /// these `replicas` signs, if any still serves.
-    Revoke { orders: Vec<CommandId>, replicas: Vec<Key> },
     /// To a replica of the venue. Answered by `Revoked`, whose lists name those that can never run.
-    Revoked { orders: Vec<CommandId> },
+    Revoked { orders: Vec<CommandId> } = 26,
     /// To a replica, even one that has no state. Answered by `Supported`.
     Supported,
     /// To the leader of the venue. It gets no answer. These orders were shed, and must not run once the
     /// `signer`'s next cancel on this connection has.
     Shed { signer: Key, orders: Vec<ShedOrder> },
-    /// `Revoke`, with the secret of each order. From version 5 of the rules, none is revoked without it.
+    /// To a gateway, at the venue. It revokes these orders by their secrets, and answers as `Revoked` is
+    /// answered. One of these `replicas` signs, if any still serves.
     RevokeOwn { orders: Vec<CommandId>, secrets: Vec<OrderSecret>, replicas: Vec<Key> },
 }
 
@@ -177,107 +174,24 @@ impl Evidence {
     pub const PAGE_BYTES: usize = 1 << 20;
 }
 
-/// What a connection's first call asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Greeting {
-    pub dialect: Dialect,
-    pub ledger: LedgerId,
-}
-
-/// The version of this protocol that one connection speaks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Dialect {
-    /// What Tidewater 0.2.0 speaks.
-    V2,
-    #[default]
-    Current,
-}
-
 impl Request {
-    /// Reads a connection's first call, if a server of `own` may welcome it.
-    pub fn greeting(&self, own: DeploymentId) -> Result<Greeting, Refusal> {
+    /// The ledger that a connection's first call names, if a server of `own` may welcome it.
+    pub fn greeting(&self, own: DeploymentId) -> Result<LedgerId, Refusal> {
         let Request::Hello { version, deployment, ledger } = *self else {
             return Err(Refusal::invalid("the first call must be Hello"));
         };
-        let mut spoken = [Dialect::V2, Dialect::Current].into_iter();
-        let dialect = spoken.find(|it| it.version() == version).ok_or_else(|| {
-            let older = if version < VERSION { "this program" } else { "the server" };
-            Refusal::invalid(format_args!(
-                "the server speaks versions 2 to {VERSION} of the stream, and not {version}; \
-                 upgrade {older}"
-            ))
-        })?;
-        if deployment == own {
-            Ok(Greeting { dialect, ledger })
-        } else {
-            Err(Refusal::WrongDeployment)
-        }
-    }
-}
-
-impl Dialect {
-    /// The number that `Hello` gives.
-    pub const fn version(self) -> u16 {
-        match self {
-            Self::V2 => 2,
-            Self::Current => 3,
-        }
-    }
-
-    /// Whether a caller sends something every minute, even while it only reads. TCP alone takes a
-    /// quarter of an hour to notice one that has vanished with data on its way.
-    pub fn has_pings(self) -> bool {
-        self != Self::V2
-    }
-
-    /// Refuses a caller that would have to know the ledger's `rules`, and is too old to.
-    pub fn require_knows(self, rules: Version) -> Result<(), Refusal> {
-        let cause = format_args!(
-            "this ledger now runs version {} of the rules, which this program cannot follow; \
-             upgrade it to the release that the ledger's replicas run",
-            rules.number()
-        );
-        Refusal::unless(self == Self::Current || rules <= Version::V3, cause)
-    }
-
-    /// Whether a caller can read the receipt in `outcome` as it was signed.
-    pub fn can_read(self, outcome: &SignedOutcome) -> bool {
-        let is_unchanged = |it: Receipt| self.receipt(it.clone()) == it;
-        self == Self::Current || outcome.unverified_receipt().is_none_or(is_unchanged)
-    }
-
-    /// `receipt` in a form that a caller can read.
-    pub fn receipt(self, mut receipt: Receipt) -> Receipt {
-        if self == Self::V2 {
-            v2::receipt(&mut receipt);
-        }
-        receipt
-    }
-
-    /// `refusal` in a form that a caller can read.
-    pub fn refusal(self, mut refusal: Refusal) -> Refusal {
-        if self == Self::V2 {
-            v2::refusal(&mut refusal);
-        }
-        refusal
-    }
-
-    /// The encoding of `response`.
-    pub fn encode(self, response: Response) -> Vec<u8> {
-        let mut bytes = vec![];
-        self.write(response, &mut bytes);
-        bytes
-    }
-
-    /// Appends the encoding of `response`.
-    pub fn write(self, mut response: Response, out: &mut Vec<u8>) {
-        match self {
-            Self::V2 => {
-                v2::response(&mut response);
-                append(&response, out);
+        let step = match version {
+            VERSION if deployment == own => return Ok(ledger),
+            VERSION => return Err(Refusal::WrongDeployment),
+            ..VERSION => {
+                "this program is Tidewater 0.2.0 or older; upgrade it to 0.4.0 or later, as in \
+                 docs/upgrading.md"
             }
-            Self::Current => added::write(&mut response, out),
-        }
+            _ => "upgrade the server",
+        };
+        Err(Refusal::invalid(format_args!(
+            "the server speaks version {VERSION} of the stream, and not {version}: {step}"
+        )))
     }
 }
 
@@ -337,7 +251,19 @@ pub enum Response {
 }
 
 impl Response {
-    /// Reads what [`Dialect::write`] wrote, in either dialect.
+    /// Appends its encoding, with any added fields.
+    pub fn write(mut self, out: &mut Vec<u8>) {
+        added::write(&mut self, out);
+    }
+
+    /// What [`Response::write`] appends.
+    pub fn into_bytes(self) -> Vec<u8> {
+        let mut bytes = vec![];
+        self.write(&mut bytes);
+        bytes
+    }
+
+    /// Reads what [`Response::write`] wrote.
     pub fn read(mut bytes: &[u8]) -> Result<Self, Refusal> {
         added::read(&mut bytes).map_err(malformed)
     }

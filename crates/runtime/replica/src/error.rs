@@ -15,11 +15,6 @@ pub enum Error {
     Stopped { reason: String },
     #[error("this replica has been replaced, and will never run again; retire its keys and data")]
     Replaced,
-    #[error(
-        "this ledger's replicas run a release that cannot feed a standby; install this release on \
-         them, as in the runbook's \"Upgrade a ledger\". Its rules need not be activated first"
-    )]
-    ReplicasTooOld,
 }
 
 impl Error {
@@ -31,7 +26,6 @@ impl Error {
             Self::Io(_) => "io",
             Self::Stopped { .. } => "stopped",
             Self::Replaced => "replaced",
-            Self::ReplicasTooOld => "replica_not_upgraded",
         }
     }
 }

@@ -38,11 +38,11 @@ fn is_out_of_time(refusal: &Refusal) -> bool {
 }
 
 /// Whether the same bytes could run once their ledger has activated a later version. A leader of
-/// an earlier release cannot even read them.
+/// the previous release cannot even read them.
 fn is_too_new(action: &Action, refusal: &Refusal) -> bool {
     match refusal {
         Refusal::NotActivated { .. } => true,
-        Refusal::Malformed { .. } => action.since() > Version::V3,
+        Refusal::Malformed { .. } => action.since() > Version::PREVIOUS_RELEASE,
         _ => false,
     }
 }

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{sleep, timeout};
-use wire::stream::{Dialect, Request, Response};
+use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
@@ -127,25 +127,6 @@ impl Ledger {
         replicas: &[Key],
     ) -> Result<SignedOutcome> {
         let request = Request::Outcome { command, replicas: replicas.to_vec() };
-        self.ask_for_outcome(request, replicas).await
-    }
-
-    /// The same on behalf of someone who speaks `dialect`, with a receipt that they can read.
-    pub async fn signed_outcome_in(
-        &self,
-        dialect: Dialect,
-        command: CommandId,
-        replicas: &[Key],
-    ) -> Result<SignedOutcome> {
-        let signed = self.signed_outcome(command, replicas).await?;
-        if dialect.can_read(&signed) {
-            return Ok(signed);
-        }
-        // A replica of 0.2.0 lacks this call, but such a receipt shows that they have all upgraded.
-        self.ask_for_outcome(Request::OutcomeForV2 { command }, replicas).await
-    }
-
-    async fn ask_for_outcome(&self, request: Request, replicas: &[Key]) -> Result<SignedOutcome> {
         let Response::Outcome(signed) = self.ask(&request).await? else {
             return Err(Error::Protocol { expected: "a signed outcome" });
         };

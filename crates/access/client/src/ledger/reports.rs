@@ -27,8 +27,9 @@ pub(super) struct LastSeen {
 
 #[derive(Clone, Copy)]
 struct Seen {
-    /// The active version and a block. A replica or gateway of release 0.2.0 cannot say.
-    venue: Option<(Version, Echo)>,
+    /// The active version.
+    version: Version,
+    echo: Echo,
     at: Instant,
 }
 
@@ -39,9 +40,9 @@ impl LastSeen {
         match (answer, &mut *seen) {
             (
                 Some(Response::Receipt(Receipt { outcome: Ok(_), stamp, .. })),
-                Some(Seen { venue, at }),
+                Some(Seen { echo, at, .. }),
             ) => {
-                if let Some((_, echo)) = venue.as_mut().filter(|(_, it)| it.stamp < *stamp) {
+                if echo.stamp < *stamp {
                     (echo.stamp, *at) = (*stamp, Instant::now());
                 }
             }
@@ -59,19 +60,15 @@ impl Ledger {
         report: Action,
     ) -> Result<Command> {
         let report = self.without_renamed(report).await?;
-        let Seen { venue, at } = self.last_seen().await?;
+        let Seen { version, echo, at } = self.last_seen().await?;
         let mut command = self.draft(None, signer, report, self.stamp_at(called).await?);
-        // Without an answer the new form could not get through, so the activation must wait.
-        if let Some((version, echo)) = venue {
-            let earlier = |stamp: u64, by| Stamp(stamp.saturating_sub(Span::from(by).0));
-            // The prices are no newer for having waited for this block.
-            let age = Duration::from(called.age(self.host()));
-            let echo =
-                Echo { stamp: earlier(echo.stamp.0, age.saturating_sub(at.elapsed())), ..echo };
-            let wall = self.redialer().dialer().host.clock.wall_micros();
-            command.action = command.action.timed_for(version, echo, earlier(wall, age));
-            command.request = command.request.marked();
-        }
+        let earlier = |stamp: u64, by| Stamp(stamp.saturating_sub(Span::from(by).0));
+        // The prices are no newer for having waited for this block.
+        let age = Duration::from(called.age(self.host()));
+        let echo = Echo { stamp: earlier(echo.stamp.0, age.saturating_sub(at.elapsed())), ..echo };
+        let wall = self.redialer().dialer().host.clock.wall_micros();
+        command.action = command.action.timed_for(version, echo, earlier(wall, age));
+        command.request = command.request.marked();
         self.0.unsent.add(&command);
         Ok(command)
     }
@@ -104,14 +101,9 @@ impl Ledger {
             if let Some(seen) = seen.lock().filter(|it| it.at.elapsed() < ECHO_KEPT) {
                 return Ok(seen);
             }
-            let venue = match self.versions().await {
-                Ok(At { at, value }) => {
-                    Some((value.active.try_into().unwrap_or(Version::CURRENT), at.echo()))
-                }
-                Err(Error::Refused(Refusal::Malformed { .. })) => None,
-                Err(error) => return Err(error),
-            };
-            Ok(*seen.lock().insert(Seen { venue, at: Instant::now() }))
+            let At { at, value } = self.versions().await?;
+            let version = value.active.try_into().unwrap_or(Version::CURRENT);
+            Ok(*seen.lock().insert(Seen { version, echo: at.echo(), at: Instant::now() }))
         };
         let read = tokio::time::timeout(self.patience(), read).await;
         read.unwrap_or_else(|_| Err(self.unreachable(None)))

@@ -35,19 +35,15 @@ const BATCHES_MAX: usize = 4 * OWN_BATCHES_MAX;
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(1);
 /// One deadline past a limit of the venue's fails a whole command, so this much is allowed for the clock.
 const CLOCK_ERROR: Span = Span::millis(500);
-/// A gateway of 0.2.0 slows a connection for each call that it cannot read, so it is asked this seldom.
-const OLD_SERVER_PAUSE: Duration = Duration::from_secs(5);
 
 /// Lists whose signatures are good.
 type Lists = Result<Arc<[SignedRevocations]>>;
 
-/// An order, and its secret if the caller gave that.
-type Wanted = (CommandId, Option<OrderSecret>);
+type Wanted = (CommandId, OrderSecret);
 
 pub(super) struct Batches {
     newest: Mutex<Option<Batch>>,
     room: Arc<Semaphore>,
-    misunderstood_at: Mutex<Option<Instant>>,
     /// Whether the venue is known to have activated version 5.
     takes_secrets: AtomicBool,
 }
@@ -61,13 +57,8 @@ struct Batch {
 
 impl Default for Batches {
     fn default() -> Self {
-        let (newest, misunderstood_at, takes_secrets) = Default::default();
-        Self {
-            newest,
-            room: Arc::new(Semaphore::new(BATCHES_MAX)),
-            misunderstood_at,
-            takes_secrets,
-        }
+        let (newest, takes_secrets) = Default::default();
+        Self { newest, room: Arc::new(Semaphore::new(BATCHES_MAX)), takes_secrets }
     }
 }
 
@@ -82,11 +73,9 @@ impl Ledger {
     ) -> Result<Vec<SignedRevocations>> {
         Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
         Refusal::unless_within("replicas", replicas.len(), KEYS)?;
-        let cause = "give one secret for each order, or none";
-        Refusal::unless(secrets.is_empty() || secrets.len() == orders.len(), cause)?;
-        let wanted =
-            orders.iter().enumerate().map(|(place, it)| (*it, secrets.get(place).copied()));
-        let all = self.join_batch(&Vec::from_iter(wanted), BATCHES_MAX)?.await?;
+        Refusal::unless(secrets.len() == orders.len(), "give one secret for each order")?;
+        let wanted = Vec::from_iter(orders.iter().copied().zip(secrets.iter().copied()));
+        let all = self.join_batch(&wanted, BATCHES_MAX)?.await?;
         let mut hashes = Vec::from_iter(orders.iter().map(CommandId::hash));
         hashes.sort_unstable();
         let names_any = |list: &&SignedRevocations| {
@@ -108,7 +97,7 @@ impl Ledger {
             return false;
         }
         let id = order.id();
-        let Ok(lists) = self.join_batch(&[(id, Some(self.secret_of(id.request)))], OWN_BATCHES_MAX)
+        let Ok(lists) = self.join_batch(&[(id, self.secret_of(id.request))], OWN_BATCHES_MAX)
         else {
             return false;
         };
@@ -121,10 +110,6 @@ impl Ledger {
         orders: &[Wanted],
         most: usize,
     ) -> Result<Shared<BoxFuture<'static, Lists>>> {
-        let misunderstood_at = *self.0.revocations.misunderstood_at.lock();
-        if misunderstood_at.is_some_and(|it| it.elapsed() < OLD_SERVER_PAUSE) {
-            return Err(self.unreachable(Some("it is too old to revoke orders".into())));
-        }
         let (mut newest, now) = (self.0.revocations.newest.lock(), Instant::now());
         let under_way = BATCHES_MAX - self.0.revocations.room.available_permits();
         let gap = BATCH_GAP * (1 + under_way / BATCHES_PER_GAP) as u32;
@@ -152,13 +137,7 @@ impl Ledger {
             let patience =
                 if ledger.uses_gateway() { FATE_TIME_MAX } else { CONFIRMATION_TIME_MAX };
             let lists = timeout(patience.min(ledger.patience()), ledger.settle_batch(orders)).await;
-            match lists {
-                Ok(Err(Error::Refused(Refusal::Malformed { cause }))) => {
-                    *ledger.0.revocations.misunderstood_at.lock() = Some(Instant::now());
-                    Err(ledger.unreachable(Some(cause)))
-                }
-                lists => lists.unwrap_or_else(|_| Err(ledger.unreachable(None))),
-            }
+            lists.unwrap_or_else(|_| Err(ledger.unreachable(None)))
         });
         let lists = task.map(|it| it.map_err(Refusal::unavailable)?).boxed().shared();
         Ok(newest.insert(Batch { orders, starts, lists }).lists.clone())
@@ -169,7 +148,7 @@ impl Ledger {
         Box::pin(async move {
             let orders = Vec::from_iter(wanted.iter().map(|it| it.0));
             let answer = if self.uses_gateway() {
-                let secrets = wanted.iter().map(|it| it.1.unwrap_or(OrderSecret([0; 8]))).collect();
+                let secrets = wanted.iter().map(|it| it.1).collect();
                 let request =
                     Request::RevokeOwn { orders, secrets, replicas: self.identities().to_vec() };
                 self.connection().await.call(&request).await
@@ -211,9 +190,9 @@ impl Ledger {
         let is_within = |it: &Revocation, life| it.deadline.after(CLOCK_ERROR) <= now.after(life);
         let (near, far): (Vec<_>, Vec<_>) = orders
             .iter()
-            .filter_map(|(order, secret)| match takes_secrets {
-                true => secret.map(|it| it.revocation(order.deadline)),
-                false => Some(Revocation::of(order.deadline, order.digest)),
+            .map(|(order, secret)| match takes_secrets {
+                true => secret.revocation(order.deadline),
+                false => Revocation::of(order.deadline, order.digest),
             })
             .filter(|it| it.deadline >= now && is_within(it, REVOCATION_LIFE_MAX))
             .partition(|it| is_within(it, REVOCATION_LIFE_SHORT));

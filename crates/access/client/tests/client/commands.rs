@@ -87,11 +87,11 @@ async fn a_command_that_is_too_new_is_refused_only_if_nobody_can_send_it_again()
 async fn a_forwarded_command_that_is_too_new_stays_open_until_it_expires() {
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());
-    let (from, to) = (trader().public(), trader().public());
-    let too_new = Refusal::NotActivated { needed: 4, active: 3 };
+    let too_new = Refusal::NotActivated { needed: 6, active: 5 };
     let unreadable = Refusal::Malformed { cause: "an unknown variant".into() };
     for (refusal, code) in [(too_new, "not_activated"), (unreadable, "unavailable")] {
-        let action = Action::TransferCash { from, to, value: Usd::whole(1) };
+        let action =
+            Action::Operate { operation: Operation::Activate { version: Version::V6 }.into() };
         let signed = venue.sign(&trader(), action).await.unwrap();
         replicas.script().refusals = vec![refusal; 2];
         assert_eq!(venue.forward_command(signed.clone()).await.unwrap_err().code(), code);
@@ -153,10 +153,9 @@ async fn a_report_is_signed_in_the_form_that_the_venue_takes() {
     let replicas = Scripted::start().await;
     let (venue, report) =
         (replicas.connect(Options::default()), Action::Report { markets: vec![], assets: vec![] });
-    for (active, mark, is_timed) in
-        [(None, None, false), (Some(3), Some(5), false), (Some(4), Some(5), true)]
-    {
-        replicas.script().active_version = active;
+    let mark = Some(Version::CURRENT.number());
+    for (active, is_timed) in [(3, false), (4, true)] {
+        replicas.script().active_version = Some(active);
         sleep(500 * MS).await;
         let Command { request, action, .. } =
             venue.sign(&trader(), report.clone()).await.unwrap().command;
@@ -513,14 +512,6 @@ async fn a_gateways_clock_that_is_ahead_is_believed_once_three_replicas_confirm_
         let done = with_gateway(&replicas).venue().execute(&trader(), ACTION).await;
         assert_eq!(done.map_err(|error| error.code()), expected);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn replicas_that_speak_only_version_2_still_run_commands() {
-    let ledger = Scripted::start().await;
-    ledger.script().speaks_only_v2 = true;
-    let client = ledger.connect(Options::default());
-    assert_eq!(client.execute(&trader(), ACTION).await, Ok(Done::Accepted));
 }
 
 #[tokio::test(start_paused = true)]

@@ -52,7 +52,7 @@ pub struct Script {
     pub skipped_terms: u64,
     /// The block that a restore kept, and the restore's own, which follows it.
     pub restore: Option<(u64, u64)>,
-    /// Without one, the replicas are of release 0.2.0.
+    /// Without one, the replicas refuse to say.
     pub active_version: Option<u16>,
     pub markets: Vec<Market>,
     pub unacknowledged: Vec<Queued>,
@@ -66,8 +66,6 @@ pub struct Script {
     pub record_sender: usize,
     /// The next stream to reach this block leaves it out.
     pub skip: Option<u64>,
-    /// Whether the replicas speak only version 2 of the stream, as those of 0.2.0 do.
-    pub speaks_only_v2: bool,
     /// Whether the next connection to carry a command, or a question about one, falls silent for good.
     pub stalls: bool,
 }
@@ -184,9 +182,6 @@ impl Scripted {
         let (leads, is_cut_off) = (script.leader == Some(seat), script.moods[seat] == Mood::CutOff);
         let lie = script.impostor.clone().filter(|(liar, _)| *liar == seat);
         Some(match request {
-            Request::Hello { version: 3.., .. } if script.speaks_only_v2 => Response::Refused(
-                Refusal::invalid("this server speaks versions 1 to 2 of the stream"),
-            ),
             Request::Records { .. } if !script.refusals.is_empty() => {
                 Response::Refused(script.refusals.pop()?)
             }
@@ -262,7 +257,7 @@ impl Scripted {
                 Some(active) => {
                     Response::View { at, view: View::Versions(Versions { active, supported: 4 }) }
                 }
-                None => Response::Refused(Refusal::Malformed { cause: "no such query".into() }),
+                None => Response::Refused(Refusal::invalid("the script names no version")),
             },
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;

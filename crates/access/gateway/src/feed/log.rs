@@ -1,4 +1,4 @@
-//! A topic's recent updates, each encoded once for all its readers who speak one dialect.
+//! A topic's recent updates, each encoded once for all its readers.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use client::At;
 use tokio::time::Instant;
-use wire::stream::{Dialect, Response, Resume};
+use wire::stream::{Response, Resume};
 use wire::{BlockInfo, Event, Refusal, Stamp, View};
 
 use crate::limits::{SNAPSHOT_KEPT, UPDATE_BYTES_KEPT, UPDATES_KEPT};
@@ -21,8 +21,7 @@ pub struct Step {
     is_snapshot: bool,
     arrived: Instant,
     encoded: Box<[u8]>,
-    /// Its other forms, which are made when a reader first needs them.
-    version_2: OnceLock<Box<[u8]>>,
+    /// Its text, which is made when a reader first needs it.
     text: OnceLock<Box<str>>,
 }
 
@@ -33,8 +32,7 @@ impl Step {
             stamp: at.stamp,
             is_snapshot: matches!(response, Response::Snapshot { .. }),
             arrived: Instant::now(),
-            encoded: Dialect::Current.encode(response).into(),
-            version_2: OnceLock::new(),
+            encoded: response.into_bytes().into(),
             text: OnceLock::new(),
         })
     }
@@ -69,18 +67,11 @@ impl Step {
         self.text.get_or_init(|| render(self.response()).into())
     }
 
-    /// Appends the [`Response`] that has this `sequence`, as `dialect` encodes it.
-    pub(crate) fn write(&self, sequence: u64, dialect: Dialect, out: &mut Vec<u8>) {
-        let encoded = match dialect {
-            Dialect::Current => &self.encoded,
-            Dialect::V2 => self.version_2.get_or_init(|| dialect.encode(self.response()).into()),
-        };
+    /// Appends the [`Response`] that has this `sequence`.
+    pub(crate) fn write(&self, sequence: u64, out: &mut Vec<u8>) {
         let start = out.len();
-        out.extend_from_slice(encoded);
-        // What version 2 cannot express becomes a refusal, which has another tag and no number.
-        if encoded[0] == self.encoded[0] {
-            out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
-        }
+        out.extend_from_slice(&self.encoded);
+        out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
     }
 
     fn response(&self) -> Response {
@@ -321,17 +312,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_step_is_written_in_its_readers_dialect_and_with_its_number() {
+    async fn a_step_is_written_with_its_readers_number() {
         let snapshot = |sequence, view| Response::Snapshot { sequence, at: at(3), view };
         let responses = |sequence| {
             [update(sequence, 3, 2), snapshot(sequence, View::Margin(Margin::default()))]
         };
         let steps = responses(0).map(|response| Step::new(at(3), response));
-        for (sequence, dialect) in [(41, Dialect::V2), (42, Dialect::Current), (43, Dialect::V2)] {
+        for sequence in [41, 42] {
             for (step, response) in steps.iter().zip(responses(sequence)) {
                 let mut out = vec![7];
-                step.write(sequence, dialect, &mut out);
-                assert_eq!(out[1..], dialect.encode(response));
+                step.write(sequence, &mut out);
+                assert_eq!(out[1..], response.into_bytes());
             }
         }
     }

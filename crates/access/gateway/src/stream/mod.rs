@@ -11,7 +11,7 @@ use host::frame::{self, FrameReader, FrameWriter};
 use host::tls::Identity;
 use host::{Listener, Stream};
 use tokio::time::timeout;
-use wire::stream::{Answer, CALL_BYTES_MAX, Call, Dialect, Response};
+use wire::stream::{Answer, CALL_BYTES_MAX, Call, Response};
 use wire::{Refusal, decode, encode};
 
 use crate::limits::GREETING_TIME_MAX;
@@ -34,12 +34,12 @@ async fn converse(
     permit: Permit,
 ) -> io::Result<()> {
     let greeting = Box::pin(timeout(GREETING_TIME_MAX, greet(&gateway, stream, identity, &permit)));
-    let (upstream, dialect, reader, writer) = tokio::select! {
+    let (upstream, reader, writer) = tokio::select! {
         greeted = greeting => greeted??,
         () = permit.draining() => return Ok(()),
     };
     let submissions = Submissions::new(gateway.0.host.clone(), upstream.clone());
-    Session::new(upstream, submissions, dialect, reader, writer, permit).run().await
+    Session::new(upstream, submissions, reader, writer, permit).run().await
 }
 
 async fn greet(
@@ -47,7 +47,7 @@ async fn greet(
     mut stream: Stream,
     identity: Option<Identity>,
     permit: &Permit,
-) -> io::Result<(Arc<Upstream>, Dialect, FrameReader, FrameWriter)> {
+) -> io::Result<(Arc<Upstream>, FrameReader, FrameWriter)> {
     if let Some(identity) = &identity {
         (stream, _) = gateway.0.host.tls.accept(stream, identity).await?;
     }
@@ -57,22 +57,15 @@ async fn greet(
     let welcomed = welcome(gateway, &frame).await;
     let response = welcomed
         .as_ref()
-        .map_or_else(|refusal| Response::Refused(refusal.clone()), |(.., welcome)| welcome.clone());
+        .map_or_else(|refusal| Response::Refused(refusal.clone()), |(_, welcome)| welcome.clone());
     writer.send(&encode(&Answer { id: Call::id_in(&frame), response })).await?;
-    let (upstream, dialect, _) = welcomed.map_err(io::Error::other)?;
-    Ok((upstream, dialect, reader, writer))
+    let (upstream, _) = welcomed.map_err(io::Error::other)?;
+    Ok((upstream, reader, writer))
 }
 
-async fn welcome(
-    gateway: &Gateway,
-    frame: &[u8],
-) -> Result<(Arc<Upstream>, Dialect, Response), Refusal> {
-    let greeting = decode::<Call>(frame)?.request.greeting(gateway.deployment().id)?;
-    let upstream = gateway.upstream(greeting.ledger)?;
+async fn welcome(gateway: &Gateway, frame: &[u8]) -> Result<(Arc<Upstream>, Response), Refusal> {
+    let ledger = decode::<Call>(frame)?.request.greeting(gateway.deployment().id)?;
+    let upstream = gateway.upstream(ledger)?;
     let now = upstream.now().await?;
-    Ok((
-        upstream.clone(),
-        greeting.dialect,
-        Response::Welcome { leader: upstream.status().await.leader, now },
-    ))
+    Ok((upstream.clone(), Response::Welcome { leader: upstream.status().await.leader, now }))
 }

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt};
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use wire::stream::{Call, Dialect, Request, Response, Resume};
+use wire::stream::{Call, Request, Response, Resume};
 use wire::{Refusal, SignedOutcome, SignedRevocations, Topic, View, decode};
 
 use super::relay_calls::{RelayCall, RelayCalls};
@@ -39,7 +39,6 @@ enum Answered {
 
 pub(super) struct Session {
     upstream: Arc<Upstream>,
-    dialect: Dialect,
     reader: FrameReader,
     writer: FrameWriter,
     permit: Permit,
@@ -61,7 +60,6 @@ impl Session {
     pub fn new(
         upstream: Arc<Upstream>,
         submissions: Submissions,
-        dialect: Dialect,
         reader: FrameReader,
         writer: FrameWriter,
         permit: Permit,
@@ -72,7 +70,6 @@ impl Session {
         Self {
             submissions,
             upstream,
-            dialect,
             reader,
             writer,
             permit,
@@ -104,7 +101,7 @@ impl Session {
                     self.rooms.clear();
                     unflushed = false;
                     // The kernel takes writes for a client that has vanished, so pings are better proof.
-                    if !(may_read && self.dialect.has_pings()) {
+                    if !may_read {
                         active = Instant::now();
                     }
                 }
@@ -211,20 +208,13 @@ impl Session {
             }
             Request::Outcome { command, replicas } => {
                 self.outcomes += 1;
-                let (turns, dialect) = (self.outcome_turns.clone(), self.dialect);
+                let turns = self.outcome_turns.clone();
                 let answer = async move {
                     let _turn = turn(&turns).await?;
-                    upstream.signed_outcome(command, replicas, dialect).await
+                    upstream.signed_outcome(command, replicas).await
                 };
                 self.calls
                     .push(answer.map(move |it| Answered::Outcome(id, it.map(Box::new))).boxed());
-            }
-            Request::Revoke { orders, replicas } => {
-                return self.start(
-                    id,
-                    bytes,
-                    Request::RevokeOwn { orders, secrets: vec![], replicas },
-                );
             }
             Request::RevokeOwn { .. } if self.revocations == CONNECTION_QUERIES_MAX => {
                 return Err(Refusal::Overloaded);
@@ -273,7 +263,6 @@ impl Session {
             Request::Announce(_)
             | Request::Notices { .. }
             | Request::Export { .. }
-            | Request::OutcomeForV2 { .. }
             | Request::Revoked { .. }
             | Request::Forward { .. }
             | Request::State
@@ -328,10 +317,8 @@ impl Session {
                     self.queries -= 1;
                     match answer.map(Arc::unwrap_or_clone) {
                         Ok(At { at, value: view }) => {
-                            let view = self.dialect.encode(Response::View { at, view });
-                            self.write_if_room(id, view.len(), |_, out| {
-                                out.extend_from_slice(&view)
-                            });
+                            let view = Response::View { at, view }.into_bytes();
+                            self.write_if_room(id, view.len(), |out| out.extend_from_slice(&view));
                         }
                         Err(refusal) => self.refuse(id, refusal),
                     }
@@ -347,8 +334,8 @@ impl Session {
                 Answered::Evidence(id, answer) => {
                     self.queries -= 1;
                     match answer {
-                        Ok(bytes) => self.write_if_room(id, bytes.len(), |dialect, out| {
-                            dialect.write(Response::Evidence(bytes), out)
+                        Ok(bytes) => self.write_if_room(id, bytes.len(), |out| {
+                            Response::Evidence(bytes).write(out)
                         }),
                         Err(refusal) => self.refuse(id, refusal),
                     }
@@ -376,9 +363,7 @@ impl Session {
         while let Some((id, item)) = next {
             match item {
                 Ok(Item::Step(sequence, step)) => {
-                    self.write_if_room(id, step.bytes(), |dialect, out| {
-                        step.write(sequence, dialect, out)
-                    });
+                    self.write_if_room(id, step.bytes(), |out| step.write(sequence, out));
                 }
                 Ok(Item::Own(response)) => self.answer(id, *response),
                 Err(refusal) => self.refuse(id, refusal),
@@ -393,11 +378,11 @@ impl Session {
     }
 
     fn answer(&mut self, id: u64, response: Response) {
-        self.write(id, |dialect, out| dialect.write(response, out));
+        self.write(id, |out| response.write(out));
     }
 
     /// For views and feeds, which can be of any size.
-    fn write_if_room(&mut self, id: u64, bytes: usize, encode: impl FnOnce(Dialect, &mut Vec<u8>)) {
+    fn write_if_room(&mut self, id: u64, bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) {
         match self.permit.room_for(bytes) {
             Ok(room) => {
                 self.rooms.extend(room);
@@ -410,10 +395,10 @@ impl Session {
         }
     }
 
-    fn write(&mut self, id: u64, encode: impl FnOnce(Dialect, &mut Vec<u8>)) {
+    fn write(&mut self, id: u64, encode: impl FnOnce(&mut Vec<u8>)) {
         self.writer.queue_with(|frame| {
             wire::append(&id, frame);
-            encode(self.dialect, frame);
+            encode(frame);
         });
     }
 }

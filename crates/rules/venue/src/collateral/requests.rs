@@ -217,7 +217,7 @@ impl Custody<'_> {
         }
         if let Err(refusal) = outcome {
             // A ledger of version 3 would skip a message that holds a newer refusal.
-            let refusal = wire::stream::Dialect::V2.refusal(refusal);
+            let refusal = refusal.for_link();
             context.send(lien.ledger, Message::ReleaseRefused { lien, owner, refusal });
         }
     }

@@ -1,9 +1,8 @@
-//! The fields that views have gained since version 2 of the stream.
+//! The fields that views have gained since their layouts were fixed.
 //!
-//! Such a field is marked `#[borsh(skip)]`, which keeps it out of every released layout, and is
-//! listed here. Version 3 sends the listed fields after the rest of the response, unless they all
-//! have their default values. So each has its default in an answer from a server of version 2, and
-//! wherever a view is stored or exported.
+//! Such a field is marked `#[borsh(skip)]`, which keeps it out of the view's own layout, and is
+//! listed here. The listed fields are sent after the rest of the response, unless they all have
+//! their default values. Each has its default wherever a view is stored or exported.
 
 use std::io;
 

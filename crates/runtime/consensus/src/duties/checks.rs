@@ -13,17 +13,12 @@ use crate::disk::folder;
 use crate::leadership::{Event, Survey};
 use crate::net::Traffic;
 use crate::net::health::Health;
-use crate::net::protocol::{ActiveVersion, Request, Response};
+use crate::net::protocol::{Request, Response};
 use crate::node::Node;
 use crate::{BLOCK_BYTES_MAX, SEATS, Seat};
 
 /// It fills two whole packets of Ethernet.
 const PROBE: &[u8] = &[0; 4 << 10];
-
-/// A replica of 0.2.0 hangs up on the calls that time it, and may be present until version 4 is active.
-fn may_time(node: &Node) -> bool {
-    node.roster.version() >= ActiveVersion(4)
-}
 
 pub(crate) fn own_health(node: &Node, store: &Store) -> Health {
     let status = node.role.status().clone();
@@ -37,7 +32,6 @@ pub(crate) fn own_health(node: &Node, store: &Store) -> Health {
         is_appending: node.signs.is_appending(),
         awaits_floor: node.signs.awaits_floor(),
         sits_out,
-        was_sick: sits_out,
         vitals: node.signs.vitals(),
         round_trip_micros,
         stalled_micros: Some(node.host.meter.usage().stalled_micros),
@@ -47,10 +41,8 @@ pub(crate) fn own_health(node: &Node, store: &Store) -> Health {
 /// The health of those of `seats` that answer within a silence.
 pub(crate) async fn ask_all(node: &Node, seats: impl Iterator<Item = Seat>) -> Vec<(Seat, Health)> {
     let asked = seats.map(|seat| async move {
-        let request = if may_time(node) { Request::TimedHealth } else { Request::Health };
-        let call = node.peers.call(seat, Traffic::Control, request);
+        let call = node.peers.call(seat, Traffic::Control, Request::TimedHealth);
         match timeout(node.config.tuning.silence, call).await {
-            Ok(Ok(Response::Health(health))) => Some((seat, health)),
             Ok(Ok(Response::TimedHealth(health, timings))) => Some((seat, health.with(*timings))),
             _ => None,
         }
@@ -90,16 +82,12 @@ pub(super) async fn ping_all(node: &Node) {
         let took = if has_answered { began.elapsed().min(silence) } else { silence };
         node.note(Event::Pinged { seat, took });
     });
-    if may_time(node) {
-        join_all(pings).await;
-    }
+    join_all(pings).await;
 }
 
 pub(super) async fn trial(node: &Node, seat: Seat, bytes: u32, within: Duration) {
     let request = Request::Trial { bytes, within_micros: within.as_micros() as u32 };
-    if may_time(node)
-        && let Ok(Response::Done) = node.peers.call(seat, Traffic::Control, request).await
-    {
+    if let Ok(Response::Done) = node.peers.call(seat, Traffic::Control, request).await {
         node.note(Event::PassedTrial(seat));
     }
 }

@@ -120,7 +120,7 @@ impl Round {
             Fault::Certification => self.now.certified_nothing_since(&self.before),
             Fault::Access => self.is_unreachable() || self.gives_no_floor(),
             // If the last leader has just failed too, the cause may be the load.
-            Fault::Uplink | Fault::Speed if self.count(|_, it| it.was_sick) > 0 => false,
+            Fault::Uplink | Fault::Speed if self.count(|_, it| it.sits_out) > 0 => false,
             Fault::Uplink => {
                 let is_late =
                     |it: &Health| it.last.is_some_and(|it| it.index < self.now.marked_index);

@@ -36,8 +36,6 @@ enum Ailment {
     },
     RecordsHang,
     ClientPort,
-    /// It runs 0.2.0, and takes a stranger's calls for proof that the leader cannot be reached.
-    MisledByStrangers,
 }
 
 #[derive(Clone, Copy)]
@@ -273,8 +271,7 @@ impl Group {
             certified: executed,
             backlog_percent: if ailment == Some(Ailment::RecordsHang) { 100 } else { 1 },
             misses_leader: self.replicas[leader].ailment == Some(Ailment::ClientPort)
-                && ailment.is_none()
-                || ailment == Some(Ailment::MisledByStrangers),
+                && ailment.is_none(),
             execution_micros: Some(micros),
             thread_micros: Some(micros),
         }
@@ -291,7 +288,6 @@ impl Group {
                     last: Some(Position { term: *term, index }),
                     applied_term: *term,
                     sits_out: machine.sits_out(self.at()),
-                    was_sick: machine.sits_out(self.at()),
                     vitals: Some(self.vitals(seat, leader)),
                     round_trip_micros: machine.round_trip_micros(),
                     stalled_micros: Some(usage.stalled_micros),
@@ -329,19 +325,6 @@ fn an_ailing_leader_is_replaced_once_and_within_three_seconds() {
         group.pass(20_000);
         assert_eq!(group.step_downs, [fault], "{case}");
     });
-}
-
-/// A known limit: the leader gets the same reports as when its port for clients is blocked.
-#[test]
-#[should_panic = "strangers moved the leadership"]
-fn strangers_who_call_two_followers_of_an_old_release_depose_nobody() {
-    let mut group = Group::new(0);
-    let leader = group.leader().unwrap();
-    for rank in 1..3 {
-        group.replicas[(leader + rank) % SEATS].ailment = Some(Ailment::MisledByStrangers);
-    }
-    group.pass(10_000);
-    assert_eq!(group.step_downs, [], "strangers moved the leadership");
 }
 
 #[test]

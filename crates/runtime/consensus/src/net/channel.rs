@@ -153,8 +153,8 @@ impl Channel {
             Some(ActiveVersion(theirs)) if has_hung_up && theirs < own => io::Error::new(
                 Unsupported,
                 format!(
-                    "it greeted with version {theirs} and hung up, and this ledger runs version {own}; \
-                     upgrade it, and start it on the same folder"
+                    "it greeted with version {theirs} and hung up, so it does not support version {own}; \
+                     upgrade it as in docs/upgrading.md, and start it on the same folder"
                 ),
             ),
             _ => error,

@@ -17,7 +17,7 @@ pub struct Vitals {
     /// How much of the room for committed blocks is taken. At 100, execution waits.
     pub backlog_percent: u8,
     /// Whether clients have lately come to it for the leader, and it could not connect to the leader's
-    /// port for them either. 0.2.0 has two flags here, for commands and for relays, and checks neither.
+    /// port for them either.
     #[borsh(serialize_with = "write_twice", deserialize_with = "read_second")]
     pub misses_leader: bool,
     /// The time that it has spent on executing blocks.
@@ -34,6 +34,7 @@ impl Vitals {
     }
 }
 
+/// The layout has two bytes for such a flag, which are always equal.
 fn write_twice(flag: &bool, writer: &mut impl io::Write) -> io::Result<()> {
     [*flag; 2].serialize(writer)
 }
@@ -42,7 +43,7 @@ fn read_second(reader: &mut impl io::Read) -> io::Result<bool> {
     Ok(<[bool; 2]>::deserialize_reader(reader)?[1])
 }
 
-/// A follower's answer to [`Request::Health`](super::protocol::Request::Health).
+/// A follower's answer to [`Request::TimedHealth`](super::protocol::Request::TimedHealth).
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Health {
     pub term: u64,
@@ -53,9 +54,9 @@ pub(crate) struct Health {
     pub applied_term: u64,
     /// Whether it has yet to answer an append, and so waits for its own disk.
     pub is_appending: bool,
+    /// Whether it has lately given up the leadership for a fault of its own.
+    #[borsh(serialize_with = "write_twice", deserialize_with = "read_second")]
     pub sits_out: bool,
-    /// The same, except that a replica of 0.2.0 also sits out when strangers claim to miss it.
-    pub was_sick: bool,
     /// Whether it is rejoining, and lacks only the floor that a leader gives.
     pub awaits_floor: bool,
     pub vitals: Option<Vitals>,
@@ -90,7 +91,7 @@ impl Health {
 
     /// Whether nothing suggests that it would soon have to step down itself.
     pub fn is_fit(&self) -> bool {
-        self.is_sound && !self.was_sick && self.vitals.is_none_or(|it| !it.is_clogged())
+        self.is_sound && !self.sits_out && self.vitals.is_none_or(|it| !it.is_clogged())
     }
 }
 

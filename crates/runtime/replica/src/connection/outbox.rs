@@ -4,22 +4,19 @@
 //! behind is cut off, and never sees a gap.
 
 use std::io;
-use std::sync::OnceLock;
 
 use host::share::Share;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use wire::stream::{Dialect, Response};
+use wire::stream::Response;
 
 use crate::limits::{UNREAD_TIME_MAX, UNSENT_BYTES_PAUSE};
 
 pub struct Outbox {
     /// Whole frames, or `None` once the connection has been cut off.
     frames: Mutex<Option<Vec<u8>>>,
-    /// Set by the greeting.
-    pub dialect: OnceLock<Dialect>,
     unsent: Share,
     filled: Notify,
     drained: Notify,
@@ -29,18 +26,14 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(unsent: Share) -> Self {
         let frames = Mutex::new(Some(Vec::new()));
-        let (dialect, filled, drained, cut) = Default::default();
-        Self { frames, dialect, unsent, filled, drained, cut }
-    }
-
-    pub fn dialect(&self) -> Dialect {
-        self.dialect.get().copied().unwrap_or_default()
+        let (filled, drained, cut) = Default::default();
+        Self { frames, unsent, filled, drained, cut }
     }
 
     pub fn send(&self, id: u64, response: Response) {
         self.send_frame(|frame| {
             wire::append(&id, frame);
-            self.dialect().write(response, frame);
+            response.write(frame);
         });
     }
 

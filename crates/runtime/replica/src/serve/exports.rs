@@ -85,11 +85,6 @@ async fn send_pages(
     reserved: &Reserved,
 ) -> Result<(), Refusal> {
     let Services { node, exports, .. } = services;
-    // Records and encoded states name their version, so an old reader finds out for itself.
-    if let (Wanted::Answers { .. } | Wanted::Restored, Some(head)) = (&wanted, &*node.head.borrow())
-    {
-        reply.connection.outbox.dialect().require_knows(head.version)?;
-    }
     if matches!(wanted, Wanted::Answers { from } if from.since(node.likely_stamp()) > NOTICE_MAX) {
         return Err(Refusal::out_of_range("stamp"));
     }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
-use wire::stream::{Consistency, Dialect, Response};
+use wire::stream::{Consistency, Response};
 use wire::{BlockInfo, CommandId, Query, Refusal, SignedOutcome, SignedRevocations, Topic, View};
 
 use super::Reply;
@@ -48,7 +48,7 @@ enum Purpose {
     /// It ends a resumed feed if it is refused, and otherwise sends nothing.
     Check,
     /// Its answer goes out under this replica's signature.
-    Outcome(Dialect),
+    Outcome,
     /// So does this one's.
     Revoked,
 }
@@ -69,14 +69,8 @@ impl Reads {
         _ = queue.send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
     }
 
-    pub fn signed_outcome(
-        &self,
-        reply: Reply,
-        command: CommandId,
-        dialect: Dialect,
-        turn: OwnedSemaphorePermit,
-    ) {
-        let (query, purpose) = (Query::Outcome { command }, Purpose::Outcome(dialect));
+    pub fn signed_outcome(&self, reply: Reply, command: CommandId, turn: OwnedSemaphorePermit) {
+        let (query, purpose) = (Query::Outcome { command }, Purpose::Outcome);
         _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
 
@@ -244,15 +238,15 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
             (Err(refusal), _) => read.refuse(refusal, feeds),
             (Ok(_), Purpose::Check) => {}
             (Ok((at, view)), Purpose::Query) => read.reply.send(Response::View { at, view }),
-            (Ok((at, view)), Purpose::Outcome(dialect)) => {
+            (Ok((at, view)), Purpose::Outcome) => {
                 let (Query::Outcome { command }, View::Outcome(receipt)) = (read.query, view)
                 else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
                 let config = &node.config;
                 let of = (config.deployment.id, config.ledger, command);
-                let receipt = receipt.map(|it| dialect.receipt(*it));
-                let signed = SignedOutcome::new(&of, at.stamp, receipt.as_ref(), &config.identity);
+                let signed =
+                    SignedOutcome::new(&of, at.stamp, receipt.as_deref(), &config.identity);
                 read.reply.send(Response::Outcome(signed));
             }
             (Ok((_, view)), Purpose::Revoked) => {
@@ -277,7 +271,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
 impl Read {
     fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
         match self.purpose {
-            Purpose::Query | Purpose::Outcome(_) | Purpose::Revoked => self.reply.refuse(refusal),
+            Purpose::Query | Purpose::Outcome | Purpose::Revoked => self.reply.refuse(refusal),
             _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
         }
     }

@@ -26,7 +26,7 @@ use wire::{BlockInfo, Deployment, LedgerId, LogEntry, Refusal, Stamp};
 
 use self::folder::Folder;
 use self::metrics::Metrics;
-use self::source::{Ended, Source};
+use self::source::Source;
 use crate::execute::Machine;
 use crate::{Error, monitor};
 
@@ -171,10 +171,7 @@ impl<R: Rules> Standby<R> {
         let fault = tokio::select! {
             Err(fault) = tending => fault,
             fault = copy.mirror.execute(machine) => fault,
-            ended = source.fill(copy) => match ended {
-                Ended::Fault(fault) => fault,
-                Ended::ReplicasTooOld => return Err(Error::ReplicasTooOld),
-            },
+            fault = source.fill(copy) => fault,
         };
         self.give_up(copy.number, fault)?;
         let ended = Outgoing {

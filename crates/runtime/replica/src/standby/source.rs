@@ -1,6 +1,5 @@
 //! Reads the log from one follower at a time, and leaves one that is silent, behind or elected.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,16 +23,10 @@ const STAY_MIN: Duration = Duration::from_secs(2);
 /// The pause after a round of the replicas that brought nothing.
 const ROUND_GAP: Duration = Duration::from_millis(100);
 
-pub enum Ended {
-    Fault(Fault),
-    ReplicasTooOld,
-}
-
 /// Why one replica was left.
 enum Left {
     /// Its log does not pass through the copy's last entry.
     Gone,
-    TooOld,
     Other(String),
     Fault(Fault),
 }
@@ -45,7 +38,6 @@ pub struct Source {
     seat: usize,
     /// Replicas tried since the last shipment.
     fruitless: usize,
-    too_old: BTreeSet<usize>,
     /// Shows execution the log's last term.
     status: watch::Sender<Status>,
     metrics: Arc<Metrics>,
@@ -65,7 +57,6 @@ impl Source {
             pace: Duration::from_micros(config.deployment.protocol.pace.0),
             seat: host.random.range(0..KEYS as u64) as usize,
             fruitless: 0,
-            too_old: BTreeSet::new(),
             status,
             metrics,
         })
@@ -77,7 +68,7 @@ impl Source {
     }
 
     /// Feeds `copy`, through any outage, until no replica can take it further.
-    pub async fn fill(&mut self, copy: &Copy) -> Ended {
+    pub async fn fill(&mut self, copy: &Copy) -> Fault {
         let mut is_gone = false;
         self.fruitless = 0;
         self.show_term(copy);
@@ -87,24 +78,18 @@ impl Source {
             self.move_on();
             is_gone = matches!(left, Left::Gone) || is_gone && self.fruitless > 0;
             let cause = match left {
-                Left::Fault(fault) => return Ended::Fault(fault),
+                Left::Fault(fault) => return fault,
                 Left::Gone => "its log does not continue this copy's".to_owned(),
-                Left::TooOld => {
-                    self.too_old.insert(seat);
-                    "it must be upgraded before it can feed a standby".to_owned()
-                }
                 Left::Other(cause) => cause,
             };
             // An outage is logged ever more rarely.
             if self.fruitless == 0 || (self.fruitless / KEYS).is_power_of_two() {
                 tracing::warn!(seat, cause, "cannot read from a replica");
             }
-            if self.too_old.len() == KEYS {
-                return Ended::ReplicasTooOld;
-            } else if copy.mirror.has_partial_seed() {
-                return Ended::Fault(Fault::Stuck("the snapshot was cut short".into()));
+            if copy.mirror.has_partial_seed() {
+                return Fault::Stuck("the snapshot was cut short".into());
             } else if is_gone && self.fruitless >= KEYS {
-                return Ended::Fault(Fault::Stuck("no replica's log continues this copy's".into()));
+                return Fault::Stuck("no replica's log continues this copy's".into());
             } else if self.fruitless > 0 && self.fruitless.is_multiple_of(KEYS) {
                 sleep(ROUND_GAP).await;
             }
@@ -130,7 +115,6 @@ impl Source {
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
                 Ok(Some((_, Response::Log { shipment, newest }))) => (shipment, newest),
                 Ok(Some((_, Response::Refused(Refusal::RecordsGone { .. })))) => return Left::Gone,
-                Ok(Some((_, Response::Refused(Refusal::Malformed { .. })))) => return Left::TooOld,
                 Ok(Some((_, Response::Refused(refusal)))) => {
                     return Left::Other(refusal.to_string());
                 }
@@ -139,7 +123,6 @@ impl Source {
             };
             // A backlog comes in large shipments, and a seed cannot go on from another replica.
             quiet = self.pace + if is_seeding || newest.is_none() { QUIET_MAX } else { QUIET_MIN };
-            self.too_old.remove(&self.seat);
             self.metrics.received_bytes.inc_by(shipment.len() as u64);
             let (before, synced) = (copy.mirror.last(), copy.synced.clone());
             // A replica may be one entry short of the copy.

@@ -16,7 +16,6 @@ mod orders;
 mod outcome_cases;
 mod proofs;
 mod relaying;
-mod released;
 pub mod silence;
 mod socket_commands;
 mod stopping;

@@ -380,3 +380,23 @@ async fn no_cancel_overtakes_its_order_at_a_new_gateway_or_in_an_election() {
     }
     rig.finish().await;
 }
+
+#[tokio::test]
+async fn a_program_of_another_version_is_told_what_to_upgrade() {
+    let (rig, _web) = open().await;
+    let deployment = rig.site().deployment();
+    let replica = deployment.ledgers[0].replicas[0].client_address.to_string();
+    for address in [replica, rig.cluster.gateway(0).unwrap().stream] {
+        for (version, step) in [(2, "0.2.0 or older; upgrade it"), (4, "upgrade the server")] {
+            let socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+            let (mut reader, mut writer) = frame::split(Box::new(socket), ANSWER_BYTES_MAX);
+            let request = Request::Hello { version, deployment: deployment.id, ledger: VENUE };
+            writer.send(&encode(&Call { id: 0, request })).await.unwrap();
+            let answer = read(&mut reader).await.response;
+            assert!(
+                matches!(&answer, Response::Refused(why) if why.to_string().contains(step)),
+                "{answer:?}"
+            );
+        }
+    }
+}

@@ -14,7 +14,7 @@ use host::{Host, Listener, Net, Stream};
 use tidewater_replica::limits::IDLE_TIME_MAX;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
 use tokio::time::{Instant, timeout};
-use wire::stream::{ANSWER_BYTES_MAX, Call, Dialect, Request};
+use wire::stream::{ANSWER_BYTES_MAX, Call, Request, VERSION};
 use wire::{Action, Amount, AssetId, Grant, KEYS, SecretKey, Span, Stamp, Topic, encode};
 
 use crate::group::{Group, next};
@@ -100,17 +100,12 @@ async fn a_slow_reader_does_not_blame_its_follower() {
 }
 
 /// Asks for records, and sends nothing more.
-async fn silent_subscriber(
-    group: &Group,
-    server: &Endpoint,
-    dialect: Dialect,
-) -> (FrameReader, FrameWriter) {
+async fn silent_subscriber(group: &Group, server: &Endpoint) -> (FrameReader, FrameWriter) {
     let deployment = &group.seats[0].config.deployment;
     let socket = group.host.net.connect(&server.address).await.unwrap();
     let socket = group.host.tls.connect(socket, None, server.identity.unwrap().0).await.unwrap();
     let (reader, mut writer) = frame::split(socket, ANSWER_BYTES_MAX);
-    let hello =
-        Request::Hello { version: dialect.version(), deployment: deployment.id, ledger: HOME };
+    let hello = Request::Hello { version: VERSION, deployment: deployment.id, ledger: HOME };
     for (id, request) in (0..).zip([hello, Request::Records { after: 0 }]) {
         writer.send(&encode(&Call { id, request })).await.unwrap();
     }
@@ -118,17 +113,14 @@ async fn silent_subscriber(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_subscriber_that_stops_pinging_is_dropped_unless_its_version_has_no_pings() {
+async fn a_subscriber_that_stops_pinging_is_dropped() {
     let group = Group::home().await;
     let replica = Endpoint::from(&fixtures::deployment(1).ledgers[HOME.index()].replicas[0]);
     for server in [replica, start_gateway(&group).await.1] {
-        let is_dropped = async |dialect| {
-            let (mut reader, _writer) = silent_subscriber(&group, &server, dialect).await;
-            let reading = async { while let Ok(Some(_)) = reader.next().await {} };
-            timeout(IDLE_TIME_MAX + Duration::from_secs(10), reading).await.is_ok()
-        };
-        let dropped = join_all([Dialect::Current, Dialect::V2].map(&is_dropped)).await;
-        assert_eq!(dropped, [true, false], "{server:?}");
+        let (mut reader, _writer) = silent_subscriber(&group, &server).await;
+        let reading = async { while let Ok(Some(_)) = reader.next().await {} };
+        let is_dropped = timeout(IDLE_TIME_MAX + Duration::from_secs(10), reading).await.is_ok();
+        assert!(is_dropped, "{server:?}");
     }
 }
 

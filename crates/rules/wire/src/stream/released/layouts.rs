@@ -1,5 +1,4 @@
-//! Binary layouts, read from Rust declarations. They can make up a value of any type in them, and
-//! decode one as a program that was built from those declarations would.
+//! Binary layouts, read from Rust declarations. They can make up a value of any type in them.
 
 use std::collections::BTreeMap;
 
@@ -81,38 +80,6 @@ impl Layouts {
             },
         };
         parts.into_iter().for_each(|part| self.write(part, random, out));
-    }
-
-    /// Says why `bytes` are not one value of the type with this `name`.
-    pub fn check(&self, name: &str, mut bytes: &[u8]) -> Result<(), String> {
-        self.read(&Shape::Named(name.into()), &mut bytes)?;
-        if bytes.is_empty() { Ok(()) } else { Err("bytes are left over".into()) }
-    }
-
-    fn read(&self, shape: &Shape, bytes: &mut &[u8]) -> Result<(), String> {
-        let mut take = |count: usize| bytes.split_off(..count).ok_or("it ends early");
-        let length = |bytes| decode::<u32>(bytes).unwrap() as usize;
-        let parts = match shape {
-            Shape::Option(inner) => vec![&**inner; take(1)?[0].into()],
-            Shape::List(inner) => vec![&**inner; length(take(4)?)],
-            Shape::Array(inner) => vec![&**inner; KEYS],
-            Shape::Tuple(parts) => parts.iter().collect(),
-            Shape::Named(name) if name == "String" => {
-                let count = length(take(4)?);
-                return Ok(take(count).map(drop)?);
-            }
-            Shape::Named(name) => match (leaf(name), self.0.get(name)) {
-                (Some(example), _) => return Ok(take(example.len()).map(drop)?),
-                (_, Some(Layout::Struct(fields))) => shapes(fields),
-                (_, Some(Layout::Enum(variants))) => {
-                    let number = take(1)?[0];
-                    let variant = variants.iter().find(|it| it.number == number);
-                    shapes(&variant.ok_or(format!("`{name}` has no variant {number}"))?.fields)
-                }
-                _ => return Err(format!("there is no type `{name}`")),
-            },
-        };
-        parts.into_iter().try_for_each(|part| self.read(part, bytes))
     }
 
     /// The fields of these types that `source` marks `#[borsh(skip)]`.
