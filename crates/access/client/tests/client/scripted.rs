@@ -52,7 +52,7 @@ pub struct Script {
     pub skipped_terms: u64,
     /// The block that a restore kept, and the restore's own, which follows it.
     pub restore: Option<(u64, u64)>,
-    /// Without one, the replicas refuse to say.
+    /// Without one it is 3, which takes plain reports.
     pub active_version: Option<u16>,
     pub markets: Vec<Market>,
     pub unacknowledged: Vec<Queued>,
@@ -253,12 +253,10 @@ impl Scripted {
                 };
                 Response::View { at, view: View::Listings(listings) }
             }
-            Request::Query { query: Query::Versions, .. } => match script.active_version {
-                Some(active) => {
-                    Response::View { at, view: View::Versions(Versions { active, supported: 4 }) }
-                }
-                None => Response::Refused(Refusal::invalid("the script names no version")),
-            },
+            Request::Query { query: Query::Versions, .. } => {
+                let active = script.active_version.unwrap_or(3);
+                Response::View { at, view: View::Versions(Versions { active, supported: 4 }) }
+            }
             Request::Query { .. } => {
                 let operators = self.deployment.ledgers[0].operators;
                 let view = LedgerView {
