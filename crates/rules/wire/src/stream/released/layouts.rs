@@ -148,9 +148,9 @@ fn leaf(name: &str) -> Option<Vec<u8>> {
     let zeros = match name {
         "bool" | "u8" | "ReplicaId" | "GroupId" => 1,
         "u16" | "AssetId" | "LedgerId" | "MarketId" => 2,
-        "u32" | "Bytes" | "String" => 4,
+        "u32" | "OrderName" | "Bytes" | "String" => 4,
         "u64" | "i64" | "Amount" | "Price" | "Rate" | "Size" => 8,
-        "OrderId" | "PayoutId" | "SeizureId" | "TradeId" => 8,
+        "OrderId" | "PayoutId" | "SeizureId" | "TradeId" | "DigestPrefix" | "OrderSecret" => 8,
         "u128" | "i128" | "Usd" | "ClientOrderId" | "DeploymentId" | "RequestId" => 16,
         "Hash" | "Key" => 32,
         "Signature" => 64,
