@@ -1,5 +1,4 @@
-//! Binary layouts, read from Rust declarations. They can make up a value of any type in them, and
-//! decode one as a program that was built from those declarations would.
+//! Binary layouts, read from Rust declarations. They can make up a value of any type in them.
 
 use std::collections::BTreeMap;
 
@@ -83,38 +82,6 @@ impl Layouts {
         parts.into_iter().for_each(|part| self.write(part, random, out));
     }
 
-    /// Says why `bytes` are not one value of the type with this `name`.
-    pub fn check(&self, name: &str, mut bytes: &[u8]) -> Result<(), String> {
-        self.read(&Shape::Named(name.into()), &mut bytes)?;
-        if bytes.is_empty() { Ok(()) } else { Err("bytes are left over".into()) }
-    }
-
-    fn read(&self, shape: &Shape, bytes: &mut &[u8]) -> Result<(), String> {
-        let mut take = |count: usize| bytes.split_off(..count).ok_or("it ends early");
-        let length = |bytes| decode::<u32>(bytes).unwrap() as usize;
-        let parts = match shape {
-            Shape::Option(inner) => vec![&**inner; take(1)?[0].into()],
-            Shape::List(inner) => vec![&**inner; length(take(4)?)],
-            Shape::Array(inner) => vec![&**inner; KEYS],
-            Shape::Tuple(parts) => parts.iter().collect(),
-            Shape::Named(name) if name == "String" => {
-                let count = length(take(4)?);
-                return Ok(take(count).map(drop)?);
-            }
-            Shape::Named(name) => match (leaf(name), self.0.get(name)) {
-                (Some(example), _) => return Ok(take(example.len()).map(drop)?),
-                (_, Some(Layout::Struct(fields))) => shapes(fields),
-                (_, Some(Layout::Enum(variants))) => {
-                    let number = take(1)?[0];
-                    let variant = variants.iter().find(|it| it.number == number);
-                    shapes(&variant.ok_or(format!("`{name}` has no variant {number}"))?.fields)
-                }
-                _ => return Err(format!("there is no type `{name}`")),
-            },
-        };
-        parts.into_iter().try_for_each(|part| self.read(part, bytes))
-    }
-
     /// The fields of these types that `source` marks `#[borsh(skip)]`.
     pub fn skipped_in(&self, source: &str) -> Vec<String> {
         let has = |name: &syn::Ident| self.0.contains_key(&name.to_string());
@@ -181,9 +148,9 @@ fn leaf(name: &str) -> Option<Vec<u8>> {
     let zeros = match name {
         "bool" | "u8" | "ReplicaId" | "GroupId" => 1,
         "u16" | "AssetId" | "LedgerId" | "MarketId" => 2,
-        "u32" | "Bytes" | "String" => 4,
+        "u32" | "OrderName" | "Bytes" | "String" => 4,
         "u64" | "i64" | "Amount" | "Price" | "Rate" | "Size" => 8,
-        "OrderId" | "PayoutId" | "SeizureId" | "TradeId" => 8,
+        "OrderId" | "PayoutId" | "SeizureId" | "TradeId" | "DigestPrefix" | "OrderSecret" => 8,
         "u128" | "i128" | "Usd" | "ClientOrderId" | "DeploymentId" | "RequestId" => 16,
         "Hash" | "Key" => 32,
         "Signature" => 64,
