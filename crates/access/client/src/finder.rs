@@ -4,7 +4,8 @@
 //! later term. Slowness alone starts a survey of the others, which costs a few bytes, and never a
 //! resend. So a dead leader is left as soon as it has a successor, and a slow one is not flooded.
 //!
-//! A leader that cannot be reached directly is reached through one of its followers.
+//! A leader that cannot be reached directly is reached through one of its followers, until the direct
+//! route opens again or that follower loses the leader.
 //!
 //! No replica is taken for the leader or a follower until three confirm that it holds its seat.
 
@@ -39,6 +40,8 @@ const STATUS_TIME_SPARE: Duration = Duration::from_secs(1);
 const UNANSWERED_MAX: Duration = Duration::from_millis(500);
 /// A connection through a follower takes six round trips to open.
 const DETOUR_TIME_MAX: Duration = Duration::from_secs(1);
+/// How often a connection through a follower tries the direct route.
+const DIRECT_RETRY_GAP: Duration = Duration::from_secs(5);
 
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,6 +111,28 @@ impl Finder {
     /// Connects to a replica, through a follower if it leads and is out of reach.
     pub async fn open(&self, replica: &Endpoint) -> io::Result<Connection> {
         self.known.open(replica).await
+    }
+
+    /// Waits until the direct route to a `replica` opens again, if `connection` is a detour to it.
+    ///
+    /// A route that was left for losing large packets is not tried, since a greeting would pass.
+    pub async fn direct_route(&self, replica: &Endpoint, connection: &Connection) -> Connection {
+        while connection.through().is_some() && !self.known.avoids(replica) {
+            sleep(DIRECT_RETRY_GAP).await;
+            let opening = self.known.dialer.open(replica);
+            if let Ok(Ok(direct)) =
+                timeout(UNANSWERED_MAX.max(connection.greeting_time()), opening).await
+            {
+                return direct;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Whether `connection` goes through a follower that no longer follows this `replica`.
+    pub fn is_dead_end(&self, replica: &Endpoint, connection: &Connection) -> bool {
+        let seat = self.endpoints().iter().position(|it| it == replica);
+        seat.is_some_and(|seat| self.known.is_dead_end(seat, connection))
     }
 
     /// Whether the holder of `seat` is the leader, as far as is known.
@@ -222,6 +247,10 @@ impl Finder {
     }
 }
 
+fn follows(status: &ReplicaStatus, leader: usize) -> bool {
+    status.role == Role::Follower && status.leader.is_some_and(|it| it.index() == leader)
+}
+
 impl Known {
     fn roster(&self) -> &watch::Sender<Roster> {
         self.directory.roster(self.dialer.ledger)
@@ -291,6 +320,7 @@ impl Known {
         };
         self.statuses.lock()[*seat] = Some(status.clone());
         self.unanswered.lock()[*seat] = None;
+        self.close_dead_ends();
         if self.misses_leader_of(&status) {
             // Only a leader can answer this, so the follower checks that its leader can be reached.
             drop(connection.call(&Request::Cursor { source: LedgerId::VENUE, lane: 0 }));
@@ -320,10 +350,30 @@ impl Known {
         self.blocked.lock().is_some_and(|(of, until)| of == term && Instant::now() < until)
     }
 
+    fn avoids(&self, replica: &Endpoint) -> bool {
+        let is_blocked = |it: &Leader| it.endpoint == *replica && self.is_blocked(it.term);
+        self.leader.borrow().as_ref().is_some_and(is_blocked)
+    }
+
+    fn is_dead_end(&self, seat: usize, connection: &Connection) -> bool {
+        let Some(through) = connection.through() else { return false };
+        let follower =
+            self.roster().borrow().holders.iter().position(|it| Endpoint::from(it) == *through);
+        follower
+            .is_none_or(|it| self.statuses.lock()[it].as_ref().is_some_and(|it| !follows(it, seat)))
+    }
+
+    /// Surveys must not wait behind a follower that has lost its leader either.
+    fn close_dead_ends(&self) {
+        let connections = self.connections.lock().clone();
+        for (seat, connection) in connections.into_iter().enumerate() {
+            connection.filter(|it| self.is_dead_end(seat, it)).inspect(Connection::close);
+        }
+    }
+
     /// Starts on the second route once the first has had its time, and takes whichever opens first.
     async fn open(&self, replica: &Endpoint) -> io::Result<Connection> {
-        let is_blocked = |it: &Leader| it.endpoint == *replica && self.is_blocked(it.term);
-        if self.leader.borrow().as_ref().is_some_and(is_blocked)
+        if self.avoids(replica)
             && let Some(connection) = self.open_through_follower(replica).await
         {
             return Ok(connection);
@@ -354,11 +404,9 @@ impl Known {
         let follower = {
             let roster = self.roster().borrow();
             let wanted = roster.holders.iter().position(|it| Endpoint::from(it) == *leader)?;
-            let follows = |it: &ReplicaStatus| {
-                it.role == Role::Follower && it.leader.is_some_and(|it| it.index() == wanted)
-            };
             let is_able = |seat: &usize| {
-                roster.is_confirmed(*seat) && statuses[*seat].as_ref().is_some_and(follows)
+                roster.is_confirmed(*seat)
+                    && statuses[*seat].as_ref().is_some_and(|it| follows(it, wanted))
             };
             let seats =
                 Some(Vec::from_iter((0..KEYS).filter(is_able))).filter(|it| !it.is_empty())?;

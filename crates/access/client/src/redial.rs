@@ -284,19 +284,22 @@ impl State {
             opened = finder.open(replica) => opened,
             never = survey_meanwhile(finder) => never,
         };
-        if let Ok(connection) = opened {
+        let Ok(mut connection) = opened else { return };
+        loop {
             self.adopt(&connection);
-            tokio::select! {
-                () = watch_over(finder, &connection) => {}
-                () = finder.unseated(replica) => {}
+            let direct = tokio::select! {
+                () = watch_over(finder, &connection) => break,
+                () = finder.unseated(replica) => break,
                 never = probe_after_cuts(finder, replica, &connection) => never,
-            }
-            // A path that loses large packets stalls each connection in turn, while surveys pass.
-            let leads = finder.leader().borrow().as_ref().is_some_and(|it| it.endpoint == *replica);
-            let has_stalled = connection.activity().is_pinged && connection.through().is_none();
-            if leads && has_stalled && !finder.is_silent(replica) {
-                finder.miss_leader(DETOUR_TIME);
-            }
+                direct = finder.direct_route(replica, &connection) => direct,
+            };
+            std::mem::replace(&mut connection, direct).close();
+        }
+        // A path that loses large packets stalls each connection in turn, while surveys pass.
+        let leads = finder.leader().borrow().as_ref().is_some_and(|it| it.endpoint == *replica);
+        let has_stalled = connection.activity().is_pinged && connection.through().is_none();
+        if leads && has_stalled && !finder.is_silent(replica) {
+            finder.miss_leader(DETOUR_TIME);
         }
     }
 
@@ -350,11 +353,14 @@ async fn survey_meanwhile<T>(finder: &Finder) -> T {
 
 /// A survey that had to dial its replica again shows that the network was cut. TCP may then not try
 /// `connection` again for seconds, so it must show life or make way for a new one. So must one
-/// that goes through a follower which has fallen silent.
+/// that goes through a follower which has fallen silent. If that follower has lost the leader, it ends at once.
 async fn probe_after_cuts<T>(finder: &Finder, replica: &Endpoint, connection: &Connection) -> T {
     let seat = finder.endpoints().iter().position(|it| it == replica);
     let (mut surveyed_on, mut was_silent) = (None::<Connection>, false);
     loop {
+        if finder.is_dead_end(replica, connection) {
+            connection.close();
+        }
         let is_silent = connection.through().is_some_and(|it| finder.is_silent(it));
         if is_silent && !was_silent {
             connection.probe(connection);

@@ -56,3 +56,37 @@ async fn a_client_leaves_a_frozen_follower_that_it_reached_the_leader_through() 
         timeout(Duration::from_millis(1_800), cancel).await.expect("it stayed").unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_leaves_a_follower_that_has_lost_the_leader() {
+    for rank in 1..KEYS {
+        let (venue, machine, gateway) = venue_and_gateway().await;
+        let ranks = venue.ranks().await;
+        venue.world.cut(&machine, &venue.seats[ranks[0]].machine);
+        gateway.connection().await;
+        let follower = &venue.seats[ranks[rank]].machine;
+        for peer in
+            ranks.iter().filter(|it| **it != ranks[rank]).map(|it| &venue.seats[*it].machine)
+        {
+            venue.world.cut(follower, peer);
+            venue.world.cut(peer, follower);
+        }
+        let cancel = gateway.submit(venue.sign(&alice(), cancels(1)).await);
+        timeout(Duration::from_secs(3), cancel).await.expect("it stayed").unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_returns_to_the_direct_route_once_a_cut_has_healed() {
+    let (venue, machine, gateway) = venue_and_gateway().await;
+    let [leader, followers @ ..] = venue.ranks().await;
+    venue.world.cut(&machine, &venue.seats[leader].machine);
+    let detour = gateway.connection().await;
+    pass(12_000).await;
+    assert!(!detour.is_closed(), "it left the only route");
+    venue.world.heal();
+    pass(6_000).await;
+    followers.iter().for_each(|it| venue.world.cut(&machine, &venue.seats[*it].machine));
+    let cancel = gateway.submit(venue.sign(&alice(), cancels(1)).await);
+    timeout(Duration::from_millis(100), cancel).await.expect("it kept its detour").unwrap();
+}
