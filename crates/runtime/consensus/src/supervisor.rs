@@ -9,7 +9,7 @@ use std::time::Duration;
 use host::Listener;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,6 +28,11 @@ use crate::{Disowned, Position, Preview, Progress, Readiness};
 
 /// A replica that has no floor by then loads its own snapshot while it waits, perhaps in vain.
 const FLOOR_HEAD_START: Duration = Duration::from_millis(500);
+
+/// A folder that must be healed again and again is opened after pauses that double between these.
+/// Each opening may set files aside, so a lasting read error would otherwise fill the disk.
+const HEAL_PAUSE_MIN: Duration = Duration::from_millis(250);
+const HEAL_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 const ASKED_TO_STOP: &str = "it was asked to stop";
 
@@ -88,8 +93,9 @@ impl Supervisor {
     pub async fn run(mut self, mut listener: Box<dyn Listener>, mut opened: Opened) {
         let node = self.node.clone();
         let mut was_superseded = node.roster.recorded().is_superseded(node.config.seat);
-        let mut overridden = None;
+        let (mut overridden, mut next_pause) = (None, Duration::ZERO);
         let last = loop {
+            let began = Instant::now();
             let Opened { store, condition, holders, is_restored, .. } = opened;
             node.is_restored.store(is_restored, Relaxed);
             let is_sound = matches!(condition, store::Condition::Sound { .. });
@@ -112,7 +118,15 @@ impl Supervisor {
             };
             was_superseded = node.roster.is_superseded();
             overridden = if let End::Overridden(floor) = end { Some(floor) } else { None };
-            match self.reopen(&service, end).await {
+            if began.elapsed() > HEAL_PAUSE_MAX {
+                next_pause = Duration::ZERO;
+            }
+            let mut pause = Duration::ZERO;
+            if matches!(end, End::Heal(_)) {
+                pause = next_pause;
+                next_pause = (2 * pause).clamp(HEAL_PAUSE_MIN, HEAL_PAUSE_MAX);
+            }
+            match self.reopen(&service, end, pause).await {
                 Ok(reopened) => opened = reopened,
                 Err(last) => break last,
             }
@@ -122,8 +136,13 @@ impl Supervisor {
         node.role.reset(last, term);
     }
 
-    /// Shuts this start down, and begins the next or says why there is none.
-    async fn reopen(&self, service: &Service, end: End) -> Result<Opened, Readiness> {
+    /// Shuts this start down, and begins the next after a `pause`, or says why there is none.
+    async fn reopen(
+        &self,
+        service: &Service,
+        end: End,
+        pause: Duration,
+    ) -> Result<Opened, Readiness> {
         let node = &self.node;
         let term = node.role.status().term;
         node.role.reset(Readiness::Starting, term);
@@ -184,6 +203,7 @@ impl Supervisor {
                 closed.map_err(|error| stopped(&error))?
             }
         }
+        self.stop.run_until_cancelled(sleep(pause)).await.ok_or_else(|| stopped(&ASKED_TO_STOP))?;
         folder::open_own(&node.host, &node.config).await.map_err(|error| stopped(&error))
     }
 

@@ -171,6 +171,27 @@ async fn a_file_that_cannot_be_read_heals_like_one_with_a_flipped_bit() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lasting_read_error_sets_few_files_aside_and_heals_once_it_ends() {
+    let group = Group::new(2).await;
+    let machine = group.machine(2).clone();
+    let mut blocks = group.blocks(0);
+    let fail_every_read = async {
+        for _ in 0..20_000 {
+            machine.disk_image().keys().for_each(|path| machine.make_unreadable(path));
+            sleep(ms(1)).await;
+        }
+    };
+    tokio::join!(fail_every_read, fill(&group, &mut blocks, 100));
+    let files = Vec::from_iter(machine.disk_image().into_keys());
+    let is_copy = |path: &&PathBuf| path.to_str().unwrap().contains("damaged-log-000000000002");
+    let rounds = files.iter().filter(is_copy).count();
+    assert!((2..=10).contains(&rounds), "one segment was set aside {rounds} times");
+    files.iter().for_each(|path| machine.make_readable(path));
+    sleep(ms(30_000)).await;
+    group.settle(&blocks).await;
+}
+
 /// Cuts the power, and makes the first `seats` unable to read the files whose paths start so.
 fn fail_reads(group: &mut Group, seats: Seat, prefix: &str) -> Vec<(Machine, PathBuf)> {
     ALL.into_iter().for_each(|seat| group.power_off(seat));
