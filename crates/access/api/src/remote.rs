@@ -21,6 +21,8 @@ use crate::statement::{
     HISTORY_ONLY_HEADER, RETIRED_HEADER,
 };
 
+/// The system waits 5 s for each silent name server, and knows up to three.
+pub(crate) const RESOLVE_TIME_MAX: Duration = Duration::from_secs(15);
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A gateway waits for a ledger, for its history and for a turn, each for at most 10 s.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(40);
@@ -111,7 +113,7 @@ pub(crate) fn agent(authority: Option<&Path>) -> Result<Agent, RemoteError> {
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false)
-        .timeout_resolve(Some(CONNECT_TIME_MAX))
+        .timeout_resolve(Some(RESOLVE_TIME_MAX))
         .timeout_connect(Some(CONNECT_TIME_MAX))
         .timeout_per_read(Some(ANSWER_TIME_MAX))
         .timeout_recv_response(Some(ANSWER_TIME_MAX));

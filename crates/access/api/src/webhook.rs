@@ -5,8 +5,9 @@ use std::time::Duration;
 use ureq::Agent;
 use ureq::http::Uri;
 
-use crate::remote::{RemoteError, agent, is_private};
+use crate::remote::{RESOLVE_TIME_MAX, RemoteError, agent, is_private};
 
+/// For the answer, once the receiver has been reached.
 const POST_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Such a URL often holds a secret, so no error repeats it.
@@ -29,7 +30,8 @@ impl Webhook {
     /// Blocks until the receiver has answered with a status of 2xx, or has failed to.
     pub fn post(&self, body: &serde_json::Value) -> Result<(), String> {
         let request = self.agent.post(&self.url).content_type("application/json");
-        let request = request.config().timeout_global(Some(POST_TIME_MAX)).build();
+        let request = request.config().timeout_recv_response(Some(POST_TIME_MAX));
+        let request = request.timeout_global(Some(RESOLVE_TIME_MAX + POST_TIME_MAX)).build();
         let status = request.send(body.to_string()).map_err(|it| it.to_string())?.status();
         status.is_success().then_some(()).ok_or_else(|| format!("it answered {status}"))
     }

@@ -3,6 +3,7 @@
 mod clock;
 mod disk;
 mod meter;
+mod names;
 mod net;
 mod threads;
 mod tls;

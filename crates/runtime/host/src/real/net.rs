@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::explain;
+use super::names::NAMES;
 use crate::{Listener, Net, Stream};
 
 /// Connections that may wait to be accepted; the kernel caps it at `net.core.somaxconn`.
@@ -30,7 +31,7 @@ pub(crate) struct Tcp;
 impl Net for Tcp {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
-            let stream = async { connect_to_any(lookup_host(address).await?.collect()).await };
+            let stream = async { connect_to_any(NAMES.resolve(address).await?).await };
             let stream = stream.await.map(|stream| Box::new(stream) as Stream);
             stream.map_err(|error| explain(error, format_args!("connect to {address}")))
         })
