@@ -22,8 +22,8 @@ In version 4 [the reporters' clocks time the outage](../timed-reports.md), befor
 **Cost.** After a power cut, home releases that were on their way are refused, and positions on a link that is not back within half a window are closed, with no fee, however long their liens. After clocks were reset, that takes 30 s.
 Such a start waits up to a second for all five clocks, and moves the venue's clock on by at least `stale_after`. Blocks of version 3 have one more byte.
 
-One small synced write every 28 s with the default window. The notes between replicas change. If two folders move to machines that
-share their old machines' ids, while the ledger is down, its clock leaps ahead by their uptime.
+One small synced write every 28 s with the default window. The notes between replicas change. Uptime counts only
+[with the firmware's id](moved-containers-make-the-clock-leap.md).
 
 **What failed on the way.**
 

@@ -11,7 +11,7 @@ use crate::Clock;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MACHINE_ID: &str = "/etc/machine-id";
-/// It tells apart clones of one image, but only root may read it.
+/// It stays with the host, whatever image or container runs there, but only root may read it.
 const FIRMWARE_ID: &str = "/sys/class/dmi/id/product_uuid";
 /// The name under which systemd passes a copy of it to a service.
 const FIRMWARE_CREDENTIAL: &str = "firmware-id";
@@ -36,10 +36,13 @@ impl Clock for SystemClock {
         // Some containers get a boot id of their own mounted there, and keep the host's boot time.
         statfs(BOOT_ID).ok().filter(|it| it.f_type == PROC_SUPER_MAGIC && offsets().is_none())?;
         let credentials = std::env::var_os("CREDENTIALS_DIRECTORY");
-        let ids =
-            [read_to_string(MACHINE_ID).ok(), firmware_id(credentials.as_ref().map(Path::new))];
-        Some(String::from_iter(ids.into_iter().flatten())).filter(|it| !it.trim().is_empty())
+        machine_id(read_to_string(MACHINE_ID).ok(), credentials.as_ref().map(Path::new))
     }
+}
+
+/// The system's id alone is not enough: a container takes it along to a host with another uptime.
+fn machine_id(system_id: Option<String>, credentials: Option<&Path>) -> Option<String> {
+    Some(system_id.unwrap_or_default() + &firmware_id(credentials)?)
 }
 
 fn firmware_id(credentials: Option<&Path>) -> Option<String> {
@@ -59,12 +62,12 @@ fn micros(clock: ClockId) -> u64 {
 }
 
 #[test]
-fn the_shipped_service_gets_the_firmware_id_without_being_root() {
+fn a_machine_is_known_only_by_the_firmware_id_that_the_shipped_service_gets() {
     let unit = include_str!("../../../../../deploy/tidewater-replica.service");
     assert!(unit.contains(&format!("\nLoadCredential={FIRMWARE_CREDENTIAL}:{FIRMWARE_ID}\n")));
     let credentials = tempfile::tempdir().unwrap();
-    for (passed, id) in [("clone 2\n", Some("clone 2\n")), ("\n", None)] {
+    for (passed, id) in [("host 2\n", Some("image\nhost 2\n")), ("\n", None)] {
         std::fs::write(credentials.path().join(FIRMWARE_CREDENTIAL), passed).unwrap();
-        assert_eq!(firmware_id(Some(credentials.path())).as_deref(), id);
+        assert_eq!(machine_id(Some("image\n".into()), Some(credentials.path())).as_deref(), id);
     }
 }
