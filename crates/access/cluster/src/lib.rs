@@ -8,6 +8,7 @@ mod error;
 pub mod files;
 pub mod keys;
 pub mod operators_file;
+pub mod ownership;
 mod plan;
 mod ports;
 mod site;

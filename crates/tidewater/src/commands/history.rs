@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use cluster::ownership::RootsFiles;
 use history::{Folder, Period, SegmentReport, SegmentState};
 use wire::Stamp;
 
@@ -91,8 +92,23 @@ impl Segments {
 }
 
 impl History {
+    /// Whatever root writes goes to the folder's owner, or the gateway could not use it.
     pub async fn run(self, output: Output) -> Outcome {
-        let (verb, place, outcome) = match self.step {
+        let written = match &self.step {
+            Step::List(_) | Step::Verify(_) => vec![],
+            Step::Backup { data, backup, .. } => vec![data, backup],
+            Step::Restore { segments, .. } | Step::Drop { segments, .. } => vec![&segments.data],
+        };
+        let noted = Vec::from_iter(written.into_iter().filter_map(|it| RootsFiles::note(it)));
+        let outcome = self.step.run(output);
+        let handed_over = noted.into_iter().try_for_each(RootsFiles::hand_over_new);
+        outcome.and(handed_over.map_err(|it| Failure::from(it).after(true)))
+    }
+}
+
+impl Step {
+    fn run(self, output: Output) -> Outcome {
+        let (verb, place, outcome) = match self {
             Step::List(it) => return show(output, &Folder::open(&it.data)?.list(it.period()?)),
             Step::Verify(it) => {
                 let all = Folder::open(&it.data)?.verify(it.period()?)?;
