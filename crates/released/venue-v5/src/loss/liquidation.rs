@@ -1,0 +1,288 @@
+//! Liquidation and lapses, a turn at a time. Each turn touches its account, and the review that
+//! follows decides whether another is needed, so no more is taken than cures the trouble.
+
+use ledger::{Arrears, Context};
+use wire::{MarketId, Pause, SeizureReason, Size, Usd};
+
+use super::closing::Goal;
+use super::rounds::Turn;
+use crate::Venue;
+use crate::budget::{Budget, Task};
+use crate::scopes::AccountRef;
+use crate::shards::Shard;
+use crate::standing::Standing;
+use crate::state::account::AccountId;
+use crate::state::books::Books;
+
+/// With more accounts than this in breach, the book is plainly not coping, and none waits for it.
+const WAITING_MAX: u64 = 1_000;
+/// The steps that a turn is expected to take, until a round of the block has shown: one close, or in
+/// a crowd several.
+const STEPS_PER_TURN: [usize; 2] = [2, 8];
+
+/// What the venue must do next about an account.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    Seize,
+    CancelOrders,
+    /// One step of a liquidation. One that a lapse caused does not wait for the book.
+    Liquidate {
+        lapsed: bool,
+    },
+    /// Close this much of one position for a lapse.
+    Close(MarketId, Size),
+    DropLapsed,
+}
+
+impl AccountRef<'_> {
+    pub(super) fn need(&self, standing: &Standing) -> Option<Need> {
+        let seizure = self.reason_to_seize(standing).map(|_| Need::Seize);
+        let last = || self.plan_last_seizure(standing).map(|_| Need::Seize);
+        seizure.or_else(last).or_else(|| self.need_after_seizing(standing))
+    }
+
+    pub(super) fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
+        if standing.sure_debt() == Usd::ZERO {
+            None
+        } else if self.lapse_calls_debt(standing) {
+            Some(SeizureReason::Lapse)
+        } else {
+            let is_due = standing.fetch > Usd::ZERO && standing.is_surely_short(standing.equity());
+            (is_due && !self.defers_debt(standing)).then_some(SeizureReason::Breach)
+        }
+    }
+
+    pub(super) fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
+        let can_go_on = |need: &Need| {
+            matches!(need, Need::CancelOrders) || self.shared.permits().close_by_force
+        };
+        self.remedy(standing).filter(can_go_on)
+    }
+
+    fn remedy(&self, standing: &Standing) -> Option<Need> {
+        let short_with_lapsed = standing.is_surely_short(standing.lenient_equity());
+        let is_urgent = short_with_lapsed && standing.is_deep(standing.lenient_equity());
+        if !self.shared.permits().act_on_lapses && !is_urgent {
+            return None; // Its top-up may be waiting on a link.
+        }
+        let is_short = standing.is_surely_short(standing.excused_equity());
+        // Credit that was never used makes no liquidation a lapse's.
+        let equity = || standing.excused_equity() + standing.overdue + self.lost_credit();
+        let short_anyway = is_short && (short_with_lapsed || standing.is_surely_short(equity()));
+        if !short_anyway && let Some((market, size)) = self.lapse_close(standing) {
+            return Some(Need::Close(market, size));
+        }
+        if !is_short {
+            return self.can_drop_lapsed(standing).then_some(Need::DropLapsed);
+        }
+        // Outages can renew this wait without end, so it counts no lien that may have expired.
+        if !self.shared.permits().liquidate_early && !standing.is_deep(standing.excused_equity()) {
+            return None;
+        }
+        if self.account.positions().is_empty() || standing.shortfall() > Usd::ZERO {
+            return (self.account.open_orders > 0).then_some(Need::CancelOrders);
+        }
+        Some(Need::Liquidate { lapsed: self.has_lapse() && !short_anyway })
+    }
+}
+
+/// What an account of the closing queue has planned.
+struct Planned {
+    id: AccountId,
+    turn: Option<Turn>,
+    has_orders_to_clear: bool,
+    must_pay_first: bool,
+    /// Whether it needs something that cannot share a round.
+    goes_alone: bool,
+}
+
+impl AccountRef<'_> {
+    fn plan(&self, books: &Books, standing: &Standing, is_crowded: bool) -> Planned {
+        let (need, has_orders) = (self.need(standing), self.account.open_orders > 0);
+        let is_liquidated = matches!(need, Some(Need::Liquidate { .. }));
+        let can_share = match need {
+            Some(Need::Close(..)) => !has_orders,
+            _ => is_liquidated || need.is_none(),
+        };
+        let goes_alone = !can_share || self.delisted_position().is_some();
+        let goal = need.filter(|_| !goes_alone).and_then(|need| Goal::of(need, is_crowded));
+        let turn = goal.and_then(|goal| self.turn(books, standing, goal));
+        let has_orders_to_clear = is_liquidated && has_orders && !goes_alone;
+        let must_pay_first = matches!(need, Some(Need::Seize));
+        Planned { id: self.id, turn, has_orders_to_clear, must_pay_first, goes_alone }
+    }
+}
+
+impl Venue {
+    pub(crate) fn work_off_trouble(&mut self, context: &mut Context) {
+        if self.treasury.has_held_units_to_settle(&self.shared) {
+            self.run_task(Task::Seizures, |it, budget| {
+                it.custody().settle_held_units(context, budget)
+            });
+        }
+        self.seize_queued(context);
+        self.run_task(Task::Liquidations, |it, budget| it.serve_closing(context, budget));
+    }
+
+    /// What the leader should know, if it is not to leave losses a small share of a full thread.
+    pub(crate) fn arrears(&self) -> Arrears {
+        match self.shared.pause {
+            Some(Pause::Sweep) if self.is_sweeping() && !self.sweep_awaits_a_price() => {
+                Arrears::Pause
+            }
+            Some(Pause::WriteDown) => Arrears::Pause,
+            None if self.traders.queues.trouble.is_in_arrears() => Arrears::Liquidation,
+            _ => Arrears::None,
+        }
+    }
+
+    pub(crate) fn seize_queued(&mut self, context: &mut Context) {
+        self.run_task(Task::Seizures, |it, budget| it.custody().seize_queued(context, budget));
+    }
+
+    /// Attends to one account, on at least one step.
+    fn serve_alone(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
+        let mut own = Budget::new(budget.left().max(1) as u32);
+        self.attend(context, id, &mut own);
+        budget.spend(own.spent().max(1) as usize);
+        if own.is_spent() {
+            // The step may have been cut short before it changed anything.
+            self.account_mut(id).touch();
+        }
+        self.review_touched(context);
+    }
+
+    /// Runs rounds of the closing queue, each with about as many accounts as `budget` has room for.
+    fn serve_closing(&mut self, context: &mut Context, budget: &mut Budget) {
+        let mut steps_each = None;
+        while !budget.is_spent() && !self.traders.queues.trouble.closing.is_empty() {
+            let trouble = &self.traders.queues.trouble;
+            let excess = trouble.in_breach.saturating_sub(WAITING_MAX) as usize;
+            let is_crowded = excess > 0;
+            let count = budget
+                .left()
+                .div_ceil(steps_each.unwrap_or(STEPS_PER_TURN[usize::from(is_crowded)]));
+            // Only as many as make it a crowd lose their wait for the book.
+            let count = if is_crowded { count.min(excess) } else { count };
+            let ids = self.next_to_close(context, count, budget);
+            let (count, before) = (ids.len(), budget.spent());
+            self.run_round(context, ids, is_crowded, budget);
+            steps_each =
+                Some(((budget.spent() - before) as usize).div_ceil(count).max(STEPS_PER_TURN[0]));
+        }
+    }
+
+    /// Takes up to `count` accounts off the closing queue. Their stops fire first, if a dispute held those up.
+    fn next_to_close(
+        &mut self,
+        context: &mut Context,
+        count: usize,
+        budget: &mut Budget,
+    ) -> Vec<AccountId> {
+        let mut ids = vec![];
+        while ids.len() < count
+            && !budget.is_spent()
+            && let Some(id) = self.traders.queues.trouble.closing.pop()
+        {
+            if self.traders.queues.has_late_stops && self.shared.permits().rely_on_links {
+                self.custody().reckon();
+                self.exchange().fire_triggers_of(context, id, budget);
+            }
+            ids.push(id);
+        }
+        ids
+    }
+
+    fn run_round(
+        &mut self,
+        context: &mut Context,
+        mut ids: Vec<AccountId>,
+        is_crowded: bool,
+        budget: &mut Budget,
+    ) {
+        ids.sort_unstable();
+        let before = budget.spent() as usize;
+        let mut plans = self.plan_all(context, &mut ids, is_crowded);
+        // In a slide, one that has waited for its turn owes more again. If paying used the turn up, a
+        // long queue would only ever be seized.
+        let mut debtors =
+            Vec::from_iter(plans.extract_if(.., |it| it.must_pay_first).map(|it| it.id));
+        if !debtors.is_empty() {
+            let (mut seizures, _) = self.custody().plan_debtors(context, &mut debtors, budget);
+            self.custody().issue_plans(context, &mut seizures);
+            debtors.iter().for_each(|id| self.traders.queues.trouble.closing.remove(*id));
+            plans.append(&mut self.plan_all(context, &mut debtors, is_crowded));
+            plans.sort_by_key(|it| it.id);
+        }
+        let (mut turns, mut alone) = (vec![], vec![]);
+        for Planned { id, turn, has_orders_to_clear, goes_alone, .. } in plans {
+            if has_orders_to_clear {
+                self.exchange().clear_orders(context, id, budget);
+            }
+            turns.extend(turn);
+            alone.extend(goes_alone.then_some(id));
+        }
+        self.exchange().take_turns(context, turns, budget);
+        budget.spend((before + ids.len() - alone.len()).saturating_sub(budget.spent() as usize));
+        self.review_touched(context);
+        alone.into_iter().for_each(|id| self.serve_alone(context, id, budget));
+    }
+
+    fn plan_all(
+        &mut self,
+        context: &mut Context,
+        ids: &mut [AccountId],
+        is_crowded: bool,
+    ) -> Vec<Planned> {
+        runner::concat(self.traders.in_shards(context, &self.shared, ids, |shard, _, ids| {
+            let mut plans = Vec::with_capacity(ids.len());
+            shard.each_account(ids, Shard::warm, |owner, _| {
+                let standing = owner.current_standing();
+                plans.push(owner.read().plan(&self.books, &standing, is_crowded));
+            });
+            plans
+        }))
+    }
+
+    /// Seizes what an account surely owes, if that is due. Returns whether it took anything.
+    fn seize_debt(
+        &mut self,
+        context: &mut Context,
+        id: AccountId,
+        standing: &Standing,
+        budget: &mut Budget,
+    ) -> bool {
+        let Some(reason) = self.account(id).reason_to_seize(standing) else { return false };
+        let plan = self.custody().seize(context, id, standing.sure_debt(), reason, budget);
+        !plan.seizures.is_empty()
+    }
+
+    /// Does the next thing that one account needs, whatever it is.
+    fn attend(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
+        if let Some(closing) = self.account(id).delisted_position() {
+            return self.exchange().close_off_book(context, &mut vec![closing], budget);
+        }
+        let standing = self.account_mut(id).current_standing();
+        if self.seize_debt(context, id, &standing, budget) {
+            return;
+        }
+        if let Some(mut plan) = self.account(id).plan_last_seizure(&standing) {
+            budget.spend(1 + plan.records_revised);
+            return self.custody().issue_seizures(context, id, &mut plan);
+        }
+        let Some(need) = self.account(id).need_after_seizing(&standing) else { return };
+        match need {
+            Need::CancelOrders | Need::Liquidate { .. } => {
+                self.exchange().clear_orders(context, id, budget)
+            }
+            Need::DropLapsed => self.custody().drop_lapsed(context, id, budget),
+            Need::Seize | Need::Close(..) => {}
+        }
+        let goal = Goal::of(need, self.traders.queues.trouble.in_breach > WAITING_MAX);
+        if let Some(turn) =
+            goal.and_then(|goal| self.account(id).turn(&self.books, &standing, goal))
+        {
+            self.exchange().take_turns(context, vec![turn], budget);
+        }
+    }
+}

@@ -1,0 +1,649 @@
+//! Accounts. Each keeps totals of its orders and claims, so that judging it costs the same however
+//! many it has.
+
+use std::hash::Hash;
+use std::io;
+use std::ops::{Index, IndexMut, RangeBounds};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use table::{Listed, Lookup, Table};
+use wire::{
+    Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Preference, Preferences, Size, Stamp, Usd,
+};
+
+use super::breaches::Breaches;
+use super::by_market::{ByMarket, PerMarket};
+use super::collections::{Sorted, Thin};
+use super::holding::{Holding, Holdings};
+use super::hourly::HourlyCount;
+use super::listings::Listings;
+use super::lookup::InHalves;
+use super::open_orders::{OpenOrders, Slot};
+use super::order_options::Options;
+use super::orders::{Order, Purpose};
+use super::positions::Positions;
+use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
+use super::volume::Volume;
+
+/// An account's place in the list. Once it is closed, the next new account takes that place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct AccountId(pub u32);
+
+/// The insurance fund, which also collects fees.
+pub(crate) const FUND: AccountId = AccountId(0);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
+pub(crate) struct Account {
+    pub key: Key,
+    pub cash: Usd,
+    positions: Positions,
+    /// Its orders that may add to a position.
+    quotes: ByMarket<Quote, 1>,
+    /// Its reduce-only orders, by market and purpose.
+    exits: Vec<Quote>,
+    orders: OpenOrders,
+    pub options: Option<Box<Options>>,
+    pub holdings: Holdings,
+    /// Most accounts have made none.
+    pub choices: Option<Box<Choices>>,
+    /// Void orders are not among them, though they stay in their quote until they are removed.
+    pub open_orders: u32,
+    pub claims: u32,
+    pub agents: Thin<Agent>,
+    pub cancel_at: Option<Stamp>,
+    /// As of its last review.
+    pub breached: bool,
+    pub bankrupt: bool,
+    /// Whether it was in breach with something left to seize or close.
+    pub waiting: bool,
+    pub breaches: Breaches,
+    /// Its share of the fund's running total.
+    pub bad_debt: BadDebt,
+    /// Its margin to free, less the credit of the lapsed claims that it still holds.
+    pub lapse_carry: Usd,
+    pub volume: Volume,
+    /// The transfers of cash that it has sent.
+    pub transfers: HourlyCount,
+    /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
+    /// next is charged.
+    #[borsh(skip)]
+    memo: (u64, Exposure),
+}
+
+// Every order fetches its account's whole row, which is 15 cache lines.
+const _: () = assert!(size_of::<Account>() <= 960);
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Choices {
+    pub preferences: Preferences,
+    /// When it had a margin call, until it may have another.
+    pub called_at: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BadDebt {
+    /// What is owed beyond all that can be seized.
+    pub certain: Usd,
+    /// What is owed and can be seized only over stale links.
+    pub doubtful: Usd,
+    /// What more could not be seized if collateral prices in doubt took their worse values.
+    pub unpriced: Usd,
+}
+
+impl BadDebt {
+    pub fn is_certain(&self) -> bool {
+        self.certain > Usd::ZERO
+    }
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Self::new(Key::FUND)
+    }
+}
+
+impl Account {
+    fn new(key: Key) -> Self {
+        Self {
+            key,
+            cash: Usd::ZERO,
+            positions: Positions::default(),
+            quotes: ByMarket::default(),
+            exits: vec![],
+            orders: OpenOrders::default(),
+            options: None,
+            holdings: Holdings::default(),
+            choices: None,
+            open_orders: 0,
+            claims: 0,
+            agents: vec![].into(),
+            cancel_at: None,
+            breached: false,
+            bankrupt: false,
+            waiting: false,
+            breaches: Breaches::default(),
+            bad_debt: BadDebt::default(),
+            lapse_carry: Usd::ZERO,
+            volume: Volume::default(),
+            transfers: HourlyCount::default(),
+            memo: Default::default(),
+        }
+    }
+
+    pub fn positions(&self) -> &Positions {
+        &self.positions
+    }
+
+    #[inline]
+    pub fn orders(&self) -> &OpenOrders {
+        &self.orders
+    }
+
+    /// At least the number of markets in which it has orders.
+    #[inline]
+    pub fn quote_count(&self) -> usize {
+        self.quotes.len() + self.exits.len()
+    }
+
+    pub fn quotes(&self) -> impl Iterator<Item = &Quote> {
+        self.quotes.iter().chain(&self.exits)
+    }
+
+    /// Whether it has any order, open or void.
+    #[inline]
+    pub fn has_orders(&self) -> bool {
+        !self.quotes.is_empty() || self.has_exits()
+    }
+
+    #[inline]
+    pub fn has_exits(&self) -> bool {
+        !self.exits.is_empty()
+    }
+
+    fn warm_lists(&self) {
+        self.holdings.warm();
+        self.positions.warm_sizes();
+        self.positions.warm_bases();
+        self.quotes.warm();
+        self.orders.warm();
+    }
+
+    /// Warms the lists that judging it will read.
+    #[inline]
+    pub fn warm_standing(&self, listings: &Listings) {
+        self.holdings.warm();
+        if self.memo.0 != listings.epoch {
+            self.positions.warm_sizes();
+            self.quotes.warm();
+        }
+        if !self.remembers_funding(listings) {
+            self.positions.warm_bases();
+        }
+    }
+
+    #[inline]
+    pub fn warm_quote(&self, market: MarketId) {
+        self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+        self.positions.warm_size(market);
+    }
+
+    /// Warms what adding an order in `market` changes, after [`warm_quote`](Self::warm_quote).
+    #[inline]
+    pub fn warm_addition(&self, market: MarketId) {
+        self.orders.warm_addition(self.quotes.get(market).map(|it| it.orders).unwrap_or_default());
+    }
+
+    #[inline]
+    pub fn warm_position(&self, market: MarketId) {
+        self.positions.warm_in(market);
+    }
+
+    /// Warms what [`set_position`](Self::set_position) changes.
+    #[inline]
+    pub fn warm_change(&self, to: NetPosition) {
+        match to.size == Size::ZERO || self.net(to.market).size == Size::ZERO {
+            true => self.positions.warm_from(to.market),
+            false => self.positions.warm_in(to.market),
+        }
+    }
+
+    /// Whether it has positions or orders.
+    pub fn is_engaged(&self) -> bool {
+        !self.positions.is_empty() || self.open_orders > 0
+    }
+
+    /// Whether it neither holds nor owes anything.
+    pub fn is_empty(&self) -> bool {
+        self.holdings.is_empty() && self.cash == Usd::ZERO && !self.is_engaged()
+    }
+
+    pub fn holding(&self, asset: AssetId) -> Option<&Holding> {
+        self.holdings.iter().find(|holding| holding.asset == asset)
+    }
+
+    pub fn holding_mut(&mut self, asset: AssetId) -> Option<&mut Holding> {
+        self.holdings.iter_mut().find(|holding| holding.asset == asset)
+    }
+
+    /// Whether it has claims or positions.
+    pub fn follows_prices(&self) -> bool {
+        self.claims > 0 || !self.positions.is_empty()
+    }
+
+    #[inline]
+    pub fn position(&self, market: MarketId) -> Position {
+        self.positions.get(market)
+    }
+
+    #[inline]
+    pub fn net(&self, market: MarketId) -> NetPosition {
+        self.positions.net(market)
+    }
+
+    /// Its orders in `market` that may add to a position, and so need margin.
+    #[inline]
+    pub fn quote(&self, market: MarketId) -> Quote {
+        self.quote_for(market, Purpose::Trade)
+    }
+
+    #[inline]
+    pub fn quote_for(&self, market: MarketId, purpose: Purpose) -> Quote {
+        self.find_quote(market, purpose).copied().unwrap_or_else(|| {
+            Quote::empty(market, purpose)
+                .with_chosen_margin(self.preferences().initial_margin(market))
+        })
+    }
+
+    #[inline(always)]
+    fn find_quote(&self, market: MarketId, purpose: Purpose) -> Option<&Quote> {
+        match purpose {
+            Purpose::Trade => self.quotes.get(market),
+            _ => find_exit(&self.exits, market, purpose).ok().map(|place| &self.exits[place]),
+        }
+    }
+
+    #[inline]
+    pub fn preferences(&self) -> &Preferences {
+        static NONE: Preferences = Preferences::NONE;
+        self.choices.as_ref().map_or(&NONE, |it| &it.preferences)
+    }
+
+    pub fn prefer(&mut self, preference: Preference, listings: &Listings) {
+        if let Preference::InitialMargin { market, rate } = preference {
+            self.set_quote(self.quote(market).with_chosen_margin(rate), listings);
+        }
+        self.choices.get_or_insert_default().preferences.set(preference);
+        self.choices.take_if(|it| **it == Choices::default());
+    }
+
+    /// The quote that one of its orders belongs in.
+    #[inline]
+    pub fn quote_of(&self, order: &Order) -> Quote {
+        self.quote_for(order.terms.market, order.purpose())
+    }
+
+    #[inline]
+    pub fn why_void(&self, order: &Order) -> Option<OrderChange> {
+        self.find_quote(order.terms.market, order.purpose())?.why_void(order.arrival)
+    }
+
+    #[inline]
+    pub fn stake(&self, market: MarketId) -> Stake {
+        Stake { position: self.position(market), quote: self.quote(market) }
+    }
+
+    pub fn set_position(&mut self, position: Position, listings: &Listings) {
+        let market = &listings[position.market];
+        if self.memo.0 == listings.epoch {
+            let before = self.stake(position.market);
+            let after = Stake { position, ..before };
+            self.memo.1 = self.memo.1 - before.exposure(market) + after.exposure(market);
+        } else if self.remembers_funding(listings) {
+            let before = self.position(position.market).accrued_funding(market);
+            self.memo.1.funding += position.accrued_funding(market) - before;
+        }
+        self.positions.set(position);
+    }
+
+    /// Keeps an order, which is open unless it arrived before its quote was voided.
+    pub fn add_order(&mut self, order: Order, listings: &Listings) {
+        let mut quote = self.quote_of(&order);
+        self.orders.insert(&mut quote.orders, order);
+        quote.count(&order);
+        let is_open = u32::from(quote.why_void(order.arrival).is_none());
+        quote.open += is_open;
+        self.open_orders += is_open;
+        self.set_quote(quote, listings);
+    }
+
+    /// Puts `new`, which has its purpose and is void only if it was, in place of an order. It is gone if nothing is left of it.
+    pub fn change_order(&mut self, slot: Slot, new: Order, listings: &Listings) {
+        let mut quote = self.quote_of(&new);
+        quote.discount(&self.orders[slot]);
+        if new.terms.size > Size::ZERO {
+            quote.count(&new);
+            self.orders.replace(&mut quote.orders, slot, new);
+            return self.set_quote(quote, listings);
+        }
+        self.orders.remove(&mut quote.orders, slot);
+        let was_open = u32::from(quote.why_void(new.arrival).is_none());
+        quote.open -= was_open;
+        self.open_orders -= was_open;
+        self.set_quote(quote, listings);
+        self.orders.trim(|order, slot, neighbours| {
+            let (market, purpose) = (order.terms.market, order.purpose());
+            let (place, quotes) = match purpose {
+                Purpose::Trade => (self.quotes.find(market), self.quotes.items_mut()),
+                _ => (find_exit(&self.exits, market, purpose), &mut self.exits[..]),
+            };
+            quotes[place.expect("each order is in a quote")].orders.follow(slot, neighbours);
+        });
+    }
+
+    /// Makes its order of that id what `order` is, whether or not it has one.
+    pub fn put_order(&mut self, order: Order, listings: &Listings) {
+        if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
+            let old = self.orders[slot];
+            let is_alike =
+                || old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
+            if order.terms.size > Size::ZERO && is_alike() {
+                return self.change_order(slot, order, listings);
+            }
+            self.change_order(slot, old.with_size(Size::ZERO), listings);
+        }
+        if order.terms.size > Size::ZERO {
+            self.add_order(order, listings);
+        }
+    }
+
+    #[inline]
+    fn set_quote(&mut self, quote: Quote, listings: &Listings) {
+        if quote.purpose != Purpose::Trade {
+            return self.set_exit(quote);
+        }
+        if self.memo.0 == listings.epoch {
+            self.memo.1.reserved += self.extra_reserve(&quote, listings);
+        }
+        _ = self.quotes.set(quote);
+    }
+
+    fn set_exit(&mut self, quote: Quote) {
+        match (find_exit(&self.exits, quote.market, quote.purpose), quote.is_empty()) {
+            (Ok(place), false) => self.exits[place] = quote,
+            (Ok(place), true) => _ = self.exits.remove(place),
+            (Err(place), false) => self.exits.insert(place, quote),
+            (Err(_), true) => {}
+        }
+    }
+
+    /// Voids the open orders of the quotes that `covers` picks, and returns how many there were.
+    pub fn void_quotes(
+        &mut self,
+        covers: impl Fn(&Quote) -> bool,
+        change: OrderChange,
+        listings: &Listings,
+    ) -> u32 {
+        let (open, trading) = (self.open_orders, self.quotes.len());
+        for place in 0..trading + self.exits.len() {
+            let quote = *self.quotes[..].get(place).unwrap_or_else(|| &self.exits[place - trading]);
+            if covers(&quote) {
+                self.void_quote(quote, u64::MAX, change, listings);
+            }
+        }
+        open - self.open_orders
+    }
+
+    /// The same for the orders of one quote that arrived `before` a number. Later ones must be reduce-only.
+    pub fn void_quote(
+        &mut self,
+        mut quote: Quote,
+        before: u64,
+        change: OrderChange,
+        listings: &Listings,
+    ) -> u32 {
+        let open = self.orders.walk_back(quote.orders).take(quote.open as usize);
+        let Some((later, last)) = (0..).zip(open).find(|(_, it)| it.arrival < before) else {
+            return 0;
+        };
+        let voided = quote.open - later;
+        quote.void(last.arrival + 1, later, change);
+        self.open_orders -= voided;
+        self.set_quote(quote, listings);
+        voided
+    }
+
+    /// How much more margin its orders would reserve with `quote` in place of its own.
+    pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
+        let (market, position) = (&listings[quote.market], self.net(quote.market).size);
+        quote.reserved(position, market) - self.quote(quote.market).reserved(position, market)
+    }
+
+    /// The exposure of its positions. `reserved` may be left out.
+    #[inline]
+    pub fn position_exposure(&self, listings: &Listings) -> Exposure {
+        if self.memo.0 == listings.epoch {
+            return self.memo.1;
+        }
+        self.add_up_positions(listings)
+    }
+
+    fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        let funding = match self.remembers_funding(listings) {
+            true => self.memo.1.funding,
+            false => self.positions.accrued_funding(listings),
+        };
+        debug_assert_eq!(funding, self.positions.accrued_funding(listings));
+        self.positions.exposure(listings, funding)
+    }
+
+    #[inline]
+    fn remembers_funding(&self, listings: &Listings) -> bool {
+        self.memo.0 >= listings.funded_at
+    }
+
+    /// The whole exposure.
+    #[inline]
+    pub fn exposure(&self, listings: &Listings) -> Exposure {
+        if self.memo.0 == listings.epoch { self.memo.1 } else { self.add_up(listings) }
+    }
+
+    /// Has the exposure remembered until prices move.
+    #[inline]
+    pub fn remember_exposure(&mut self, listings: &Listings) {
+        if self.memo.0 != listings.epoch {
+            self.memo = (listings.epoch, self.add_up(listings));
+        }
+    }
+
+    fn add_up(&self, listings: &Listings) -> Exposure {
+        let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
+        let chosen = self.preferences().initial_margins.iter().map(|it| self.quote(it.market));
+        let unquoted: Usd = chosen.filter(Quote::is_empty).map(|it| reserved(&it)).sum();
+        let reserved = unquoted + self.quotes.iter().map(reserved).sum();
+        Exposure { reserved, ..self.add_up_positions(listings) }
+    }
+}
+
+fn find_exit(exits: &[Quote], market: MarketId, purpose: Purpose) -> Result<usize, usize> {
+    exits.binary_search_by_key(&(market, purpose), |it| (it.market, it.purpose))
+}
+
+/// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Accounts {
+    list: Table<Account>,
+    #[borsh(skip)]
+    ids: Lookup<Key, AccountId, InHalves>,
+    /// The places of closed accounts. Each holds a blank, which has the fund's key.
+    #[borsh(skip)]
+    vacant: Sorted<AccountId>,
+    /// In order of key, which keeps those of one parent together.
+    #[borsh(skip)]
+    sub_accounts: Sorted<Key, AccountId>,
+}
+
+impl Accounts {
+    pub fn tables(&mut self) -> [Listed<'_>; 2] {
+        self.list
+            .copy_for_cuts_with(|it| Account { orders: it.orders.without_indexes(), ..it.clone() });
+        [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
+    }
+
+    /// For lending to shards, which neither open nor close accounts.
+    pub fn rows(&mut self) -> &mut Table<Account> {
+        &mut self.list
+    }
+
+    pub fn reindex(&mut self) -> io::Result<()> {
+        let places = || self.list.iter().map(|account| account.key).zip((0..).map(AccountId));
+        let is_vacant = |(key, id): &(Key, AccountId)| *key == Key::FUND && *id != FUND;
+        self.vacant = places().filter(is_vacant).map(|(_, id)| (id, ())).collect();
+        self.sub_accounts = places().filter(|(key, _)| key.is_sub_account()).collect();
+        let open = places().filter(|it| !is_vacant(it)).map(|(_, id)| id);
+        self.ids = Lookup::of(open, |id| self[id].key)?;
+        Ok(())
+    }
+
+    pub fn with_fund() -> Self {
+        let mut accounts = Self::default();
+        accounts.open(Key::FUND);
+        accounts
+    }
+
+    /// The keys of the open accounts, the fund's first.
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        let traders = self.list.iter().map(|it| it.key).filter(|key| *key != Key::FUND);
+        std::iter::once(Key::FUND).chain(traders)
+    }
+
+    /// How many places there are, vacant ones included.
+    pub fn len(&self) -> u32 {
+        self.list.len()
+    }
+
+    /// How many accounts are open, apart from the fund's.
+    pub fn traders(&self) -> u64 {
+        self.ids.len() as u64 - 1
+    }
+
+    pub fn find(&self, key: &Key) -> Option<AccountId> {
+        self.ids.get(key, |id| self[id].key)
+    }
+
+    /// The open sub-accounts with these `keys`, in order.
+    pub fn sub_accounts(
+        &self,
+        keys: impl RangeBounds<Key>,
+    ) -> impl Iterator<Item = (Key, AccountId)> {
+        self.sub_accounts.range(keys).map(|(key, id)| (*key, *id))
+    }
+
+    fn add_key(&mut self, key: Key, id: AccountId) {
+        self.ids.insert(&key, id);
+        if key.is_sub_account() {
+            self.sub_accounts.insert(key, id);
+        }
+    }
+
+    fn remove_key(&mut self, key: &Key, id: AccountId) {
+        self.ids.remove(key, id);
+        if key.is_sub_account() && self.sub_accounts.get(key) == Some(&id) {
+            self.sub_accounts.remove(key);
+        }
+    }
+
+    /// Nearly always what [`find`](Self::find) would give, without reading the account.
+    pub fn guess(&self, key: &Key) -> Option<AccountId> {
+        self.ids.guess(key)
+    }
+
+    /// The same for many keys, which are fetched together.
+    pub fn guess_all(&self, keys: &[Key]) -> Vec<AccountId> {
+        keys.iter().for_each(|key| self.warm_key(key));
+        keys.iter().filter_map(|key| self.guess(key)).collect()
+    }
+
+    /// Warms the rest of what finding `key` reads, after [`warm_key`](Self::warm_key).
+    #[inline]
+    pub fn warm_found(&self, key: &Key) {
+        self.guess(key).inspect(|id| table::prefetch(&self[*id].key));
+    }
+
+    #[inline]
+    pub fn warm_key(&self, key: &Key) {
+        self.ids.warm(key);
+    }
+
+    #[inline]
+    pub fn warm_row(&self, id: AccountId) {
+        self.list.warm(id.0);
+    }
+
+    /// Warms what judging some accounts will read, after [`warm_row`](Self::warm_row).
+    pub fn warm_lists(&self, ids: &[AccountId], listings: &Listings) {
+        ids.iter().for_each(|id| self[*id].warm_standing(listings));
+    }
+
+    /// Both steps.
+    pub fn warm(&self, ids: &[AccountId], listings: &Listings) {
+        ids.iter().for_each(|id| self.warm_row(*id));
+        self.warm_lists(ids, listings);
+    }
+
+    pub fn open(&mut self, key: Key) -> AccountId {
+        self.find(&key).unwrap_or_else(|| {
+            let id = self
+                .vacant
+                .first()
+                .unwrap_or_else(|| AccountId(self.list.push(Account::default())));
+            self.vacant.remove(&id);
+            self[id] = Account::new(key);
+            self.add_key(key, id);
+            id
+        })
+    }
+
+    /// Puts a converted account or blank in its place, and returns what was there. Its key may still
+    /// be in another place, until that is replaced too.
+    pub fn replace(&mut self, id: AccountId, account: Account) -> Account {
+        while self.len() <= id.0 {
+            self.list.push(Account::default());
+        }
+        let (key, old) = (account.key, std::mem::replace(&mut self[id], account));
+        if key == old.key && key != Key::FUND {
+            return old;
+        }
+        self.remove_key(&old.key, id);
+        if key == Key::FUND && id != FUND {
+            self.vacant.add(id);
+        } else {
+            self.vacant.remove(&id);
+            self.add_key(key, id);
+        }
+        old
+    }
+
+    pub fn close(&mut self, id: AccountId) {
+        let key = std::mem::take(&mut self[id]).key;
+        self.remove_key(&key, id);
+        self.vacant.add(id);
+    }
+}
+
+impl Index<AccountId> for Accounts {
+    type Output = Account;
+
+    #[inline]
+    fn index(&self, id: AccountId) -> &Account {
+        &self.list[id.0]
+    }
+}
+
+impl IndexMut<AccountId> for Accounts {
+    #[inline]
+    fn index_mut(&mut self, id: AccountId) -> &mut Account {
+        &mut self.list[id.0]
+    }
+}

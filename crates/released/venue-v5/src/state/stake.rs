@@ -1,0 +1,325 @@
+//! What one account has in one market, and what that needs in margin.
+
+use std::cmp::Ordering;
+use std::ops::{Add, Sub};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use wire::{FinePrice, MarketId, OrderChange, Price, Rate, Side, Size, Usd};
+
+use super::by_market::PerMarket;
+use super::listings::MarketState;
+use super::open_orders::Chain;
+use super::orders::{Order, Purpose};
+use crate::math::{
+    FINE_UNIT, fine_value_floor, magnitude, mul_div_ceil, mul_remainder, share_ceil, value_ceil,
+    value_floor,
+};
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Position {
+    pub market: MarketId,
+    /// Its place among the market's holders.
+    pub rank: u32,
+    pub size: Size,
+    /// Negative for a short.
+    pub cost: Usd,
+    /// The market's funding index when funding was last moved to cash.
+    pub funded_to: FinePrice,
+}
+
+/// A position's size, which is quicker to read than the rest of it.
+#[derive(Clone, Copy)]
+pub(crate) struct NetPosition {
+    pub market: MarketId,
+    pub size: Size,
+}
+
+/// An account's open orders of one purpose in one market.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Quote {
+    pub market: MarketId,
+    /// Oldest first, so void ones come before the `open` ones.
+    pub orders: Chain,
+    pub open: u32,
+    /// Orders that arrived before this are void, for that reason.
+    void_before: u64,
+    void_change: Option<OrderChange>,
+    /// The bids and the asks that reserve margin: those on the book that are not reduce-only.
+    sizes: [Size; 2],
+    notionals: [Usd; 2],
+    pub purpose: Purpose,
+    /// The initial margin that its owner has chosen for this market, in millionths, or zero.
+    chosen_margin: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Stake {
+    pub position: Position,
+    pub quote: Quote,
+}
+
+/// Sums over one stake or over a whole account, at the current marks.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Exposure {
+    pub unrealised: Usd,
+    /// Accrued to the account, and not yet in its cash.
+    pub funding: Usd,
+    pub notional: Usd,
+    pub maintenance: Usd,
+    /// The initial margin of positions alone.
+    pub initial: Usd,
+    /// What resting orders and a chosen initial margin need on top of that.
+    pub reserved: Usd,
+    /// The part of `notional` whose mark is in doubt.
+    pub unpriced: Usd,
+    /// How far `unrealised` would fall if those marks took their worse values.
+    pub at_risk: Usd,
+}
+
+impl PerMarket for Quote {
+    fn market(&self) -> MarketId {
+        self.market
+    }
+
+    fn is_empty(&self) -> bool {
+        self.orders.first.is_none()
+    }
+}
+
+impl Position {
+    #[inline]
+    pub fn net(&self) -> NetPosition {
+        NetPosition { market: self.market, size: self.size }
+    }
+
+    #[inline]
+    pub fn accrued_funding(&self, market: &MarketState) -> Usd {
+        if self.funded_to == market.funding.index {
+            return Usd::ZERO;
+        }
+        fine_value_floor(self.size, self.funding_per_contract(market))
+    }
+
+    /// What one long contract has been paid since funding was last moved to cash.
+    #[inline]
+    fn funding_per_contract(&self, market: &MarketState) -> FinePrice {
+        FinePrice(self.funded_to.0 - market.funding.index.0)
+    }
+
+    /// What rounding keeps of its accrued funding, over [`FINE_UNIT`], if any has accrued.
+    #[inline]
+    pub fn funding_dust(&self, market: &MarketState) -> Option<i128> {
+        let each = self.funding_per_contract(market);
+        (each != FinePrice(0) && self.size != Size::ZERO)
+            .then(|| mul_remainder(self.size.wide(), each.0, FINE_UNIT))
+    }
+
+    /// Returns the accrued funding, which the caller moves to cash.
+    pub fn take_funding(&mut self, market: &MarketState) -> Usd {
+        let accrued = self.accrued_funding(market);
+        self.funded_to = market.funding.index;
+        accrued
+    }
+
+    /// Adds `size` at a cost of `notional`, both signed, and returns the result that it realises.
+    pub fn trade(&mut self, size: Size, notional: Usd) -> Usd {
+        let (held, traded) = (magnitude(self.size).wide(), magnitude(size).wide());
+        let mut realised = Usd::ZERO;
+        if self.size.0.signum() == -size.0.signum() {
+            realised = -match held.cmp(&traded) {
+                Ordering::Less => Usd(mul_div_ceil(notional.0, held, traded)) + self.cost,
+                Ordering::Equal => notional + self.cost,
+                Ordering::Greater => notional + Usd(mul_div_ceil(self.cost.0, traded, held)),
+            };
+        }
+        self.size += size;
+        self.cost += notional + realised;
+        realised
+    }
+
+    #[inline(always)]
+    pub fn exposure(&self, market: &MarketState) -> Exposure {
+        let funding = self.accrued_funding(market);
+        let mut exposure = Exposure { unrealised: -self.cost, funding, ..Exposure::default() };
+        self.net().add_to(&mut exposure, market);
+        exposure
+    }
+}
+
+impl NetPosition {
+    /// The side that would close it.
+    pub fn closing_side(&self) -> Side {
+        if self.size > Size::ZERO { Side::Sell } else { Side::Buy }
+    }
+
+    /// How much of it an order on `side` could close.
+    pub fn reducible(&self, side: Side) -> Size {
+        (-side.signed(self.size)).max(Size::ZERO)
+    }
+
+    #[inline]
+    pub fn notional(&self, market: &MarketState) -> Usd {
+        value_ceil(magnitude(self.size), market.mark())
+    }
+
+    #[inline]
+    pub fn maintenance(&self, market: &MarketState) -> Usd {
+        share_ceil(self.notional(market), market.terms.maintenance_margin)
+    }
+
+    /// Adds all that follows its price. Its cost and its funding are left out.
+    #[inline(always)]
+    pub fn add_to(&self, sum: &mut Exposure, market: &MarketState) {
+        let (notional, value) = (self.notional(market), value_floor(self.size, market.mark()));
+        sum.unrealised += value;
+        sum.notional += notional;
+        sum.maintenance += share_ceil(notional, market.terms.maintenance_margin);
+        sum.initial += share_ceil(notional, market.terms.initial_margin);
+        if market.pricing.in_doubt() {
+            sum.unpriced += notional;
+            sum.at_risk += value - self.worse_value(market);
+        }
+    }
+
+    #[cold]
+    fn worse_value(&self, market: &MarketState) -> Usd {
+        let price =
+            if self.size > Size::ZERO { market.pricing.low() } else { market.pricing.high() };
+        value_floor(self.size, price)
+    }
+}
+
+impl Quote {
+    pub fn empty(market: MarketId, purpose: Purpose) -> Self {
+        Self { market, purpose, ..Self::default() }
+    }
+
+    pub fn with_chosen_margin(self, rate: Option<Rate>) -> Self {
+        Self { chosen_margin: rate.map_or(0, |rate| rate.0 as u32), ..self }
+    }
+
+    /// The initial margin that its owner's new risk needs.
+    #[inline]
+    pub fn initial_margin(&self, market: &MarketState) -> Rate {
+        market.terms.initial_margin.max(Rate(self.chosen_margin.into()))
+    }
+
+    /// Voids its orders that arrived `before` a number. The `later` ones must reserve no margin.
+    pub fn void(&mut self, before: u64, later: u32, change: OrderChange) {
+        let (void_before, void_change) = (before, Some(change));
+        let empty =
+            Self { chosen_margin: self.chosen_margin, ..Self::empty(self.market, self.purpose) };
+        *self = Self { orders: self.orders, open: later, void_before, void_change, ..empty };
+    }
+
+    pub fn why_void(&self, arrival: u64) -> Option<OrderChange> {
+        self.void_change.filter(|_| arrival < self.void_before)
+    }
+
+    pub fn size(&self, side: Side) -> Size {
+        self.sizes[side as usize]
+    }
+
+    /// Counts `size` more at `price`, or less if it is negative.
+    pub fn reserve(&mut self, side: Side, size: Size, price: Price) {
+        let notional = value_ceil(magnitude(size), price);
+        self.sizes[side as usize] += size;
+        self.notionals[side as usize] += if size > Size::ZERO { notional } else { -notional };
+    }
+
+    /// Counts one of its orders in its reserve, if that is an open one that reserves margin.
+    #[inline]
+    pub fn count(&mut self, order: &Order) {
+        self.reserve_for(order, order.terms.size);
+    }
+
+    /// The opposite. An order is always counted whole, so that rounding leaves nothing behind.
+    #[inline]
+    pub fn discount(&mut self, order: &Order) {
+        self.reserve_for(order, -order.terms.size);
+    }
+
+    #[inline]
+    fn reserve_for(&mut self, order: &Order, size: Size) {
+        if let Some(price) = order.resting_price()
+            && !order.terms.reduce_only
+            && self.why_void(order.arrival).is_none()
+        {
+            self.reserve(order.terms.side, size, price);
+        }
+    }
+
+    /// What `position` would need beyond the market's initial margin if all bids, or all asks, filled.
+    #[inline]
+    pub fn reserved(&self, position: Size, market: &MarketState) -> Usd {
+        if self.sizes == [Size::ZERO; 2] && self.chosen_margin == 0 {
+            return Usd::ZERO;
+        }
+        self.reserved_by_orders(position, market)
+    }
+
+    fn reserved_by_orders(&self, position: Size, market: &MarketState) -> Usd {
+        let (mark, terms) = (market.mark(), &market.terms);
+        let (rate, notional) = (self.initial_margin(market), |it| value_ceil(magnitude(it), mark));
+        let initial = |size| share_ceil(notional(size), rate);
+        let held = share_ceil(notional(position), terms.initial_margin);
+        let mut worst = if self.chosen_margin == 0 { held } else { initial(position) };
+        for side in [Side::Buy, Side::Sell] {
+            let (size, notional) = (self.size(side), self.notionals[side as usize]);
+            if size > Size::ZERO {
+                let loss = match side {
+                    Side::Buy => notional - value_floor(size, mark),
+                    Side::Sell => value_ceil(size, mark) - notional,
+                };
+                let fees = share_ceil(notional, terms.taker_fee.max(terms.maker_fee));
+                let needed = initial(position + side.signed(size)) + fees + loss.max(Usd::ZERO);
+                worst = worst.max(needed);
+            }
+        }
+        worst - held
+    }
+}
+
+impl Stake {
+    pub fn exposure(&self, market: &MarketState) -> Exposure {
+        let reserved = self.quote.reserved(self.position.size, market);
+        Exposure { reserved, ..self.position.exposure(market) }
+    }
+}
+
+impl Exposure {
+    /// What positions and resting orders need together.
+    pub fn required(&self) -> Usd {
+        self.initial + self.reserved
+    }
+
+    /// `cash` with its funding, less any unrealised loss. Marks in doubt take their worse values.
+    pub fn net_cash(&self, cash: Usd) -> Usd {
+        cash + self.funding + (self.unrealised - self.at_risk).min(Usd::ZERO)
+    }
+}
+
+macro_rules! fieldwise {
+    ($operator:ident, $method:ident) => {
+        impl $operator for Exposure {
+            type Output = Self;
+
+            #[inline]
+            fn $method(self, other: Self) -> Self {
+                Self {
+                    unrealised: self.unrealised.$method(other.unrealised),
+                    funding: self.funding.$method(other.funding),
+                    notional: self.notional.$method(other.notional),
+                    maintenance: self.maintenance.$method(other.maintenance),
+                    initial: self.initial.$method(other.initial),
+                    reserved: self.reserved.$method(other.reserved),
+                    unpriced: self.unpriced.$method(other.unpriced),
+                    at_risk: self.at_risk.$method(other.at_risk),
+                }
+            }
+        }
+    };
+}
+
+fieldwise!(Add, add);
+fieldwise!(Sub, sub);

@@ -1,0 +1,170 @@
+//! Whether an account may have its side of a fill.
+//!
+//! A fill must leave initial margin covered, or else reduce the position without giving away what the
+//! rest of the account needs. Other markets may be filling the same account at the same time, so a
+//! market is sure of that only within its share of the spare margin. The shares add up to no more than
+//! the whole. A fill that needs more than its share is not refused, but contested.
+
+use wire::{MarketStatus, NewOrder, Price, Rate, Refusal, Side, Usd};
+
+use super::fills::{Deal, Party};
+use super::form::needs_margin;
+use super::matcher::{Company, Matcher};
+use super::participant::Participant;
+use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
+use crate::parts::Treasury;
+use crate::state::account::AccountId;
+use crate::state::stake::{Exposure, Stake};
+
+/// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
+/// this far from it.
+pub(crate) const NEAR_MARK: Rate = Rate(2_500);
+
+/// What admission has kept back for an account's incoming orders, and at most how many markets they
+/// are in beside those where it has orders.
+pub(super) struct Grant {
+    pub account: AccountId,
+    pub markets: usize,
+    pub total: Usd,
+}
+
+/// An account as the pass found it.
+pub(super) struct Start {
+    /// Its exposure in this market, and in all the others.
+    here: Exposure,
+    elsewhere: Exposure,
+    /// There is none if no other market can change it.
+    share: Option<Share>,
+}
+
+/// One market's part of an account's spare margin, and of its net unrealised result.
+struct Share {
+    spare: Usd,
+    unrealised: Usd,
+}
+
+/// A fill that the account may have.
+pub(super) struct Cleared {
+    /// Whether that is only because it reduces the position.
+    pub only_reduces: bool,
+    /// Whether it could be too much together with other markets' fills.
+    pub is_contested: bool,
+}
+
+impl Share {
+    /// Whether it covers a change in `cash`, and one in exposure from `before` to `after`. Gains count
+    /// only against this share of a net loss, and cash that comes in bears any deficit's cut.
+    fn covers(&self, treasury: &Treasury, cash: Usd, before: &Exposure, after: &Exposure) -> bool {
+        let moved = after.unrealised - after.at_risk - (before.unrealised - before.at_risk);
+        let loss = (self.unrealised + moved).min(Usd::ZERO) - self.unrealised.min(Usd::ZERO);
+        let change = treasury.cash_share().of(cash + after.funding - before.funding + loss);
+        self.spare + change >= after.required() - before.required()
+    }
+}
+
+impl Matcher<'_> {
+    /// `is_reserved` says whether the party's order reserves margin.
+    pub(super) fn clear(
+        &mut self,
+        deal: &Deal,
+        party: &Party,
+        side: Side,
+        is_reserved: bool,
+    ) -> Result<Cleared, Refusal> {
+        let (market, treasury, account) = (self.market, self.treasury, self.account(party.id));
+        let (participant, start) = self.judged(party.id);
+        let before = &participant.stake;
+        let reduces = magnitude(deal.size) <= before.position.net().reducible(side);
+        if !reduces && market.status == MarketStatus::ReduceOnly {
+            return Err(Refusal::MarketReduceOnly);
+        }
+        let mut after = *before;
+        let funding = after.position.take_funding(market);
+        let realised = after.position.trade(side.signed(deal.size), deal.cost(side));
+        if is_reserved {
+            after.quote.reserve(side, -deal.size, deal.price);
+        }
+        let (cash, here) =
+            (participant.cash + funding + realised - party.fee, after.exposure(market));
+        if let Some(share) = &start.share {
+            let share = Share { spare: share.spare + participant.granted, ..*share };
+            if share.covers(treasury, cash - participant.cash_before, &start.here, &here) {
+                return Ok(Cleared { only_reduces: false, is_contested: false });
+            }
+        }
+        let (then, is_shared) = (start.elsewhere + here, start.share.is_some());
+        let margin = account.with_staged(|it| it.check_new_risk(treasury, cash, &then));
+        if !reduces || margin.is_ok() && !is_shared {
+            return margin.map(|()| Cleared { only_reduces: false, is_contested: is_shared });
+        }
+
+        let only_reduces = margin.is_err();
+        let size = side.signed(deal.size);
+        let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
+        if loss <= Usd::ZERO {
+            return Ok(Cleared { only_reduces, is_contested: false });
+        }
+        let standing = self.standing(party.id);
+        let withheld = account.with_staged(|it| it.withheld_credit());
+        let (equity, now) = (standing.worse_equity() - withheld, &standing.exposure);
+        let change = cash + then.funding + then.unrealised - standing.balance;
+        let keeps_ratio =
+            (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, now.maintenance.0);
+        let is_unsure = standing.is_unsure() || withheld > Usd::ZERO;
+        let is_near = is_unsure && loss <= share_floor(deal.notional, NEAR_MARK);
+        if !(keeps_ratio || is_near && standing.solvency() + change >= Usd::ZERO) {
+            margin?;
+        }
+        // Another market may be spending all that is above initial margin.
+        let frees_its_loss = keeps_ratio && -change <= now.initial - then.initial;
+        Ok(Cleared { only_reduces, is_contested: is_shared && !frees_its_loss })
+    }
+
+    /// Checks an order that admission has not, or that has filled since. It needs no share, as it adds
+    /// no risk until it fills.
+    pub(super) fn check_margin(
+        &mut self,
+        id: AccountId,
+        order: &NewOrder,
+        limit: Price,
+    ) -> Result<(), Refusal> {
+        let (market, treasury, account) = (self.market, self.treasury, self.account(id));
+        let (participant, start) = self.judged(id);
+        let Stake { position, mut quote } = participant.stake;
+        if !needs_margin(order, limit, &mut quote, position.net(), market)? {
+            return Ok(());
+        }
+        let then = start.elsewhere + Stake { position, quote }.exposure(market);
+        account.with_staged(|it| it.check_new_risk(treasury, participant.cash, &then))
+    }
+
+    #[inline]
+    fn judged(&mut self, id: AccountId) -> (&Participant, &Start) {
+        let place = self.join(id);
+        let start = self.sheet.participants[place].start.unwrap_or_else(|| {
+            self.sheet.starts.push(self.start_of(id));
+            self.sheet.starts.len() as u32 - 1
+        });
+        self.sheet.participants[place].start = Some(start);
+        (&self.sheet.participants[place], &self.sheet.starts[start as usize])
+    }
+
+    fn start_of(&self, id: AccountId) -> Start {
+        let owner = self.account(id);
+        let whole = owner.account.exposure(&self.shared.listings);
+        let here = owner.account.stake(self.id()).exposure(self.market);
+        let mut start = Start { here, elsewhere: whole - here, share: None };
+        let Company::Shared { markets, grants, .. } = self.company else { return start };
+        let grant = grants.binary_search_by_key(&id, |it| it.account).ok().map(|it| &grants[it]);
+        let (incoming, granted) = grant.map_or((0, Usd::ZERO), |it| (it.markets, it.total));
+        let count = markets.min(owner.account.quote_count() + incoming) as i128;
+        if count > 1 {
+            let available = owner.with_staged(|it| it.available(self.treasury, &whole));
+            // Each market bears a shortfall whole.
+            let spare = available - whole.required() - granted;
+            let unrealised = Usd((whole.unrealised - whole.at_risk).0 / count);
+            start.share = Some(Share { spare: spare.min(Usd(spare.0 / count)), unrealised });
+        }
+        start
+    }
+}

@@ -1,0 +1,452 @@
+//! The venue's state, and the order of a block.
+
+use std::{io, thread};
+
+use ledger::{Context, Listed, Reading, Rules, Uncounted};
+use wire::{
+    Action, Change, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause,
+    Query, Refusal, Span, Stamp, View,
+};
+
+use crate::budget::{Allowance, Task};
+use crate::collateral::release::Release;
+use crate::loss::sweep::Sweep;
+use crate::parts::{Counts, Shared, Traders, Treasury};
+use crate::settlement::Settlement;
+use crate::state::book::Book;
+use crate::state::books::Books;
+use crate::state::listings::Listings;
+use crate::state::orders::OrderCounts;
+use crate::state::permits::Permits;
+use crate::state::reporting::Reporting;
+use crate::state::totals::AssetTotals;
+use crate::trading::rounds::Pending;
+use crate::trading::scratch::Scratch;
+
+/// The most room that is kept for the next block's events, which is about 10 MB.
+const EVENTS_KEPT_MAX: usize = 1 << 16;
+
+/// The venue's whole state. All but its tables is cheap to clone.
+#[derive(Clone)]
+pub struct Venue {
+    pub(crate) shared: Shared,
+    pub(crate) traders: Traders,
+    pub(crate) books: Books,
+    pub(crate) treasury: Treasury,
+    pub(crate) reporting: Reporting,
+    pub(crate) sweep: Sweep,
+    pub(crate) allowance: Allowance,
+    /// Room for a block's events, which stays in the cache. They are then copied to a list of just
+    /// their size, since feeds keep it.
+    pub(crate) events: Vec<Event>,
+    pub(crate) scratch: Scratch,
+}
+
+impl Rules for Venue {
+    const AWAITS_PROOFS: bool = true;
+
+    fn found(deployment: &Deployment, _: LedgerId) -> Self {
+        let mut venue = Self {
+            shared: Shared::new(deployment),
+            traders: Traders::with_fund(),
+            books: Books::default(),
+            treasury: Treasury::default(),
+            reporting: Reporting::default(),
+            sweep: Sweep::default(),
+            allowance: Allowance::default(),
+            events: vec![],
+            scratch: Scratch::default(),
+        };
+        venue.grow();
+        venue
+    }
+
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome> {
+        self.shared.version = context.version;
+        self.expect_work(context, inbox, commands);
+        self.events.append(&mut context.events);
+        std::mem::swap(&mut self.events, &mut context.events);
+
+        let before = self.conditions();
+        let stops_waited =
+            !self.shared.permits().rely_on_links && self.shared.has(Change::OutagesNeedAgreement);
+        let elapsed = self.advance(context);
+        self.resume(context);
+
+        // Prices first, wherever the reports stand in the block.
+        let reported: Vec<_> = (commands.iter())
+            .filter(|command| command.action.is_report())
+            .map(|command| self.take_report(context, command))
+            .collect();
+        self.update_prices(context);
+        self.custody().set_default_caps(context);
+        self.treasury.lower_minimums(context, &self.shared);
+        self.treasury.refill_outflows(context, &self.shared, elapsed);
+        self.settle(context, elapsed);
+        self.run_task(Task::Samples, |it, budget| it.take_samples(context, inbox, budget));
+        self.accrue_funding(
+            context,
+            if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
+        );
+        let rechecked = self.recheck(context, before != self.conditions());
+        self.run_task(Task::Breaches, |it, budget| {
+            it.traders.continue_round(context, &it.shared, budget)
+        });
+        self.custody().survey(elapsed);
+
+        // Then top-ups, before anyone is found in breach.
+        self.receive_all(context, inbox);
+        self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
+        let outcomes = self.with_chores(context, |it, context| {
+            it.judge_and_trade(context, (inbox, commands), reported, rechecked, stops_waited)
+        });
+        self.allowance.end_block(&mut context.work);
+        context.work.arrears = self.arrears();
+        context.runner.end_block();
+        let events = context.events.split_off(0);
+        self.events = std::mem::replace(&mut context.events, events);
+        self.events.shrink_to(EVENTS_KEPT_MAX);
+        outcomes
+    }
+
+    fn can_time_an_outage(&self) -> bool {
+        self.reporting.clocks.are_known(&self.shared.terms.reporters)
+    }
+
+    fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+        self.shared.version = context.version;
+        self.read_clocks(context, commands)
+    }
+
+    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
+        self.view(context, query)
+    }
+
+    fn holders(&self) -> Vec<wire::Key> {
+        self.traders.accounts.keys().collect()
+    }
+
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        self.begin_reading(context, query)
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        let mut tables = Vec::from(self.traders.accounts.tables());
+        // Accounts are most of a cut, and most of their bytes would be zeros.
+        tables[0].shorten();
+        tables.extend(self.traders.claims.tables());
+        // These stay last, since there is one more for each ledger that is added.
+        tables.extend(self.treasury.repairs.all_totals().map(|totals| totals.listed()));
+        tables
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        let Listings { markets, assets, .. } = &self.shared.listings;
+        let by_market = [self.books.markets.len(), self.traders.totals.funding_dust.len()];
+        let is_whole =
+            by_market == [markets.len(); 2] && self.treasury.assets.len() == assets.len();
+        table::require(is_whole, "the venue's parts differ in their markets or assets")?;
+        self.traders.claims.rare.provisional = self.treasury.index_provisional();
+        self.traders.count_reserved_legs();
+        thread::scope(|scope| {
+            let others = [
+                scope.spawn(|| self.traders.claims.reindex()),
+                scope.spawn(|| {
+                    self.treasury.repairs.all_totals().try_for_each(|totals| totals.reindex())
+                }),
+            ];
+            self.traders.accounts.reindex()?;
+            self.books.index(&self.traders.accounts)?;
+            others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
+        })
+    }
+
+    fn prepare(&mut self) {
+        self.traders.arm_all(&self.shared);
+    }
+
+    fn counted_rows(&self) -> u32 {
+        self.traders.accounts.len()
+    }
+
+    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+
+    fn totals(&self) -> certified::Totals {
+        certified::Totals::Venue(self.certified_totals())
+    }
+
+    fn has_work(&self) -> bool {
+        let Self { shared, traders: Traders { queues, .. }, books, treasury, .. } = self;
+        let money_waits = match shared.pause {
+            Some(Pause::Restored) => false,
+            Some(Pause::Sweep) => {
+                !self.sweep_awaits_a_price() || queues.trouble.may_have_debts_to_seize()
+            }
+            Some(Pause::WriteDown) => true,
+            None => {
+                let needs_links = books.has_triggers_due(shared)
+                    || treasury.write_downs.is_repaying()
+                    || treasury.calls.is_running();
+                queues.trouble.is_behind()
+                    || queues.swept.is_behind()
+                    || treasury.has_held_units_to_settle(shared)
+                    || books.market_to_empty(shared).is_some()
+                    || treasury.settlement.is_collecting()
+                    || needs_links && shared.permits().rely_on_links
+            }
+        };
+        money_waits
+            || treasury.has_home_releases_due(shared, &self.traders)
+            || queues.ageing.is_behind()
+            || !queues.voiding.is_empty()
+            || queues.switches.due(shared.now).is_some()
+            || queues.alarms.due(shared.now).is_some()
+            || queues.trails.is_behind()
+            || treasury.settlement.unsampled > 0
+            || treasury.fund.survey.is_blind()
+    }
+}
+
+impl Venue {
+    /// The rest of a block, once prices and claims are up to date.
+    fn judge_and_trade(
+        &mut self,
+        context: &mut Context,
+        (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
+        reported: Vec<Outcome>,
+        rechecked: bool,
+        stops_waited: bool,
+    ) -> Vec<Outcome> {
+        self.run_task(Task::Revisits, |it, budget| {
+            it.traders.revisit_watched(&it.shared, budget);
+            it.traders.renew_margin_calls(&it.shared, budget);
+        });
+        self.review_touched(context);
+        self.custody().reckon();
+        self.update_shortfalls(context);
+
+        // Then losses, before any order can fill.
+        self.run_task(Task::Switches, |it, budget| {
+            it.traders.fire_switches(context, &it.shared, budget);
+            it.exchange().serve_alarms(context, budget);
+        });
+        self.run_task(Task::Bankruptcies, |it, budget| {
+            it.sweep_bankrupt(context, budget);
+            let prices = it.gain_prices();
+            it.custody().write_down(context, prices, budget);
+        });
+        self.pause_if_unfinished(context);
+        self.traders.queues.has_late_stops |= stops_waited;
+        if self.shared.pause.is_none() {
+            if stops_waited {
+                // The stops that waited would have fired before their owners were in breach.
+                self.fire_stops(context);
+                self.review_touched(context);
+            }
+            self.work_while_running(context, rechecked);
+        } else if self.is_sweeping() {
+            self.seize_queued(context);
+        }
+
+        self.custody().run_home_releases(context, inbox, rechecked);
+        let outcomes = self.run_commands(context, commands, reported);
+        self.run_task(Task::Cancels, |it, budget| {
+            // Neither can starve the other.
+            let half = budget.left().div_ceil(2) as u32;
+            budget.lend(half, |half| it.exchange().move_trailing_stops(context, half));
+            it.exchange().remove_void_orders(context, budget);
+            it.exchange().move_trailing_stops(context, budget);
+        });
+        self.review_touched(context);
+        self.custody().drop_lost_proceeds();
+        self.custody().close_empty_accounts();
+        self.custody().reckon();
+        outcomes
+    }
+
+    /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
+    fn advance(&mut self, context: &mut Context) -> Span {
+        if self.shared.now == Stamp(0) {
+            self.shared.now = context.block.stamp;
+            self.treasury.settlement = Settlement::starting(self.shared.now);
+        }
+        let elapsed = context.block.stamp.since(self.shared.now);
+        self.shared.now = context.block.stamp;
+        self.allowance.begin_block(context.allowance);
+        if context.restored {
+            self.skip_lost_ids();
+        }
+        if context.peers.len() > self.shared.links.ledgers().count() {
+            self.shared.links.grow(context.peers.len());
+            self.grow();
+        }
+        self.treasury.repairs.begin(context);
+        let was_held = self.shared.pause == Some(Pause::Restored);
+        self.shared.links.advance(context, elapsed, was_held, &self.reporting.clocks);
+        self.shared.forget_prices_after_outage(elapsed);
+        self.reporting.follow_term(&context.block, context.downtime);
+        if context.downtime != Downtime::Measured {
+            self.traders.run_out_switches(&self.shared, context.downtime);
+        }
+        if self.was_stopped(context, elapsed) {
+            self.treasury.settlement.skip(elapsed);
+        }
+        elapsed
+    }
+
+    /// Gives the other parts an entry for each link, market and asset that is new.
+    pub(crate) fn grow(&mut self) {
+        let Shared { links, listings, .. } = &self.shared;
+        self.traders.queues.ageing.grow(links.ledgers().count());
+        self.traders.totals.funding_dust.resize(listings.markets.len(), 0);
+        self.books.markets.resize_with(listings.markets.len(), Book::default);
+        self.treasury.assets.resize_with(listings.assets.len(), AssetTotals::default);
+        self.treasury.repairs.grow(links.ledgers().count());
+    }
+
+    /// What calls for another look at the accounts when it changes.
+    fn conditions(&self) -> impl PartialEq + use<> {
+        let Permits { settle, close_by_force, .. } = *self.shared.permits();
+        (self.shared.listings.epoch, settle, close_by_force, self.shared.pause)
+    }
+
+    /// Whether nobody could trade in the time since the last block, which then costs no funding.
+    fn was_stopped(&self, context: &Context, elapsed: Span) -> bool {
+        context.held || self.shared.links.is_jump(elapsed)
+    }
+
+    /// The background work that a pause holds up.
+    fn work_while_running(&mut self, context: &mut Context, rechecked: bool) {
+        self.work_off_trouble(context);
+        let Permits { rely_on_links, .. } = *self.shared.permits();
+        if rechecked && rely_on_links {
+            self.run_task(Task::Unwinding, |it, budget| it.exchange().unwind_fund(context, budget));
+        }
+        self.run_task(Task::Delisting, |it, budget| {
+            it.exchange().empty_delisted_markets(context, budget)
+        });
+        if rely_on_links {
+            self.run_task(Task::Repayment, |it, budget| it.custody().repay(context, budget));
+        }
+        self.run_task(Task::Collection, |it, budget| it.custody().collect_debts(context, budget));
+        if rely_on_links {
+            self.run_task(Task::Calls, |it, budget| it.custody().continue_calls(context, budget));
+        }
+        self.fire_stops(context);
+    }
+
+    fn fire_stops(&mut self, context: &mut Context) {
+        if self.shared.permits().rely_on_links {
+            self.custody().reckon();
+            self.run_task(Task::Triggers, |it, budget| {
+                it.exchange().fire_triggers(context, budget)
+            });
+            let has_late = &mut self.traders.queues.has_late_stops;
+            *has_late = *has_late && self.books.has_triggers_due(&self.shared);
+        }
+    }
+
+    /// The reports among `commands` have run already, with the outcomes `reported`. An operators' command
+    /// may change what orders are judged by, so it runs between those before it and those after.
+    fn run_commands(
+        &mut self,
+        context: &mut Context,
+        commands: &[&Command],
+        reported: Vec<Outcome>,
+    ) -> Vec<Outcome> {
+        let (mut reported, mut start) = (reported.into_iter(), 0);
+        let mut all =
+            Vec::from_iter(commands.iter().map(|it| Pending::new(&it.signer, &it.action)));
+        for (place, command) in commands.iter().enumerate() {
+            if command.action.is_report() {
+                all[place].outcome = reported.next();
+            } else if let Some(operation) = command.action.operation() {
+                self.run_in_rounds(context, &mut all[start..place]);
+                let is_current = self.require_current(context, command);
+                all[place].outcome =
+                    Some(is_current.and_then(|()| self.operate(context, operation)));
+                start = place + 1;
+            }
+        }
+        self.run_in_rounds(context, &mut all[start..]);
+        let outcomes =
+            all.into_iter().zip(commands).map(|(Pending { outcome, steps, .. }, command)| {
+                if steps > 1 {
+                    context.work.matching_by.push((command.signer, command.request, steps));
+                }
+                outcome.expect("every command has run")
+            });
+        outcomes.collect()
+    }
+
+    /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten
+    /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
+    fn skip_lost_ids(&mut self) {
+        let Counts { last_seizure, last_payout, .. } = &mut self.treasury.counts;
+        let OrderCounts { ids, trades, .. } = &mut self.traders.orders;
+        for last in [last_seizure, last_payout, ids, trades] {
+            *last = self.shared.now.0.max(*last);
+        }
+    }
+
+    /// Runs a trader's command that is not a trade.
+    pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {
+        match action {
+            &Action::Release { lien, amount } => self.custody().release(
+                context,
+                signer,
+                Release { lien, amount: amount.into(), seize_max: None },
+            ),
+            &Action::ReleaseWithLimits { lien, amount, seize_max, .. } => self.custody().release(
+                context,
+                signer,
+                Release { lien, amount: amount.into(), seize_max },
+            ),
+            &Action::PayDebt { lien, value } => {
+                self.custody().pay_debt(context, signer, lien, value)
+            }
+            Action::Payout { asset, value, cut_max } => {
+                self.custody().pay_out(context, signer, *asset, *value, *cut_max)
+            }
+            Action::DeadMansSwitch { account, after } => {
+                let id = self.traders.authorise(&self.shared, signer, account.as_ref())?;
+                self.traders.set_switch(context, &self.shared, id, *after)
+            }
+            Action::ApproveAgent { agent, life } => {
+                self.traders.approve_agent(context, &self.shared, signer, *agent, *life)
+            }
+            Action::ActFor { account, action } => {
+                signer.require_parent_of(account)?;
+                self.act(context, account, action)
+            }
+            &Action::TransferCash { from, to, value } => {
+                signer.require_owner_of_both(&from, &to)?;
+                self.custody().transfer_cash(context, from, to, value)
+            }
+            Action::Prefer { account, preference } => {
+                self.custody().prefer(context, signer, account.as_ref(), *preference)
+            }
+            Action::Trade { .. }
+            | Action::Report { .. }
+            | Action::TimedReport { .. }
+            | Action::Revoke { .. }
+            | Action::Operate { .. }
+            | Action::Propose { .. } => unreachable!("each has its own place in a block"),
+            Action::Mint { .. }
+            | Action::Transfer { .. }
+            | Action::Lock { .. }
+            | Action::TopUp { .. }
+            | Action::Extend { .. }
+            | Action::ApproveKeeper { .. }
+            | Action::Keep { .. }
+            | Action::FundSubAccount { .. }
+            | Action::MoveCollateral { .. }
+            | Action::FundPool { .. } => Err(Refusal::WrongLedger),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Runs each block on the venue of its version. Only this module knows of the frozen venues.
+
+mod conversion;
+mod rounds;
+mod rows;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::{Context, Conversion, Listed, Reading, Rules, Trader, Uncounted};
+use wire::{
+    Command, Deployment, Height, Key, LedgerId, MarketId, Message, Outcome, Price, Query, Refusal,
+    SeizureId, Usd, Version, View,
+};
+
+use self::rounds::Rounds;
+use crate::Venue;
+
+/// The venue as replicas run it. A state is converted in the first block of a later version.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Versioned {
+    /// It only replays a log, and answers no query.
+    V1(Box<venue_v1::Venue>),
+    /// Versions 2 and 3, which share a layout.
+    V3(Box<venue_v3::Venue>),
+    /// Versions 4 and 5.
+    V4(Box<Venue>),
+}
+
+/// Evaluates `$body` with whichever venue this is, or `$v1` for version 1.
+macro_rules! with_venue {
+    ($self:ident, $venue:ident => $body:expr, $old:pat => $v1:expr) => {
+        match $self {
+            Self::V4($venue) => $body,
+            Self::V3($venue) => $body,
+            Self::V1($old) => $v1,
+        }
+    };
+}
+
+/// The same with today's shared part and traders. Version 3 keeps the fields of both in the venue itself.
+macro_rules! with_parts {
+    ($self:ident, $parts:pat => $body:expr, $old:pat => $v1:expr) => {
+        match $self {
+            Self::V4(venue) => {
+                let $parts = (&venue.shared, &venue.traders);
+                $body
+            }
+            Self::V3(venue) => {
+                let $parts = (venue, venue);
+                $body
+            }
+            Self::V1($old) => $v1,
+        }
+    };
+}
+
+impl Versioned {
+    /// What the reporters last said of a market's price, whether or not it is the mark.
+    pub fn last_reported(&self, market: MarketId) -> Option<Price> {
+        with_parts!(self, (shared, _) => shared.listings.market(market).ok()?.pricing.last_reported(), _ => None)
+    }
+
+    /// The expiry of the lien that an unconfirmed seizure is on.
+    pub fn expiry_under(&self, ledger: LedgerId, seizure: SeizureId) -> Option<Height> {
+        with_parts!(self, (_, traders) => Some(traders.claims.seized_place(ledger, seizure)?.expiry), _ => None)
+    }
+
+    /// Converts the state to the layout of `version`, if it has an earlier one.
+    pub fn convert_to(&mut self, version: Version) {
+        if let Self::V1(old) = self
+            && version > Version::V1
+        {
+            *self = Self::V3(Box::new(venue_v3::Venue::upgraded(old)));
+        }
+        if let Self::V3(old) = self
+            && version > Version::V3
+        {
+            *self = Self::V4(Box::new(Rounds::default().into_venue(old)));
+        }
+    }
+}
+
+impl Rules for Versioned {
+    const AWAITS_PROOFS: bool = Venue::AWAITS_PROOFS;
+
+    /// Replicas compare founding states byte for byte, so every release founds the same one.
+    fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
+        Self::V3(Box::new(venue_v3::Venue::found(deployment, ledger)))
+    }
+
+    fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
+        BorshDeserialize::deserialize_reader(reader).map(Self::V1)
+    }
+
+    fn execute(
+        &mut self,
+        context: &mut Context,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+    ) -> Vec<Outcome> {
+        self.convert_to(context.version);
+        // Version 3 changed what the survey counts, and a ledger that skips it must count again too.
+        if let Self::V4(venue) = self
+            && context.upgraded_from.is_some_and(|from| from < Version::V3)
+        {
+            venue.treasury.fund.survey.restart();
+        }
+        with_venue!(
+            self,
+            it => it.execute(context, inbox, commands),
+            old => venue_v3::versioned::replay(old, context, inbox, commands)
+        )
+    }
+
+    fn can_time_an_outage(&self) -> bool {
+        with_venue!(self, it => it.can_time_an_outage(), _ => false)
+    }
+
+    fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+        self.convert_to(context.version);
+        with_venue!(self, it => it.time_outage(context, commands), _ => Uncounted::default())
+    }
+
+    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
+        with_venue!(
+            self,
+            it => it.query(context, query),
+            _ => Err(Refusal::unavailable("the venue is replaying its log for an upgrade"))
+        )
+    }
+
+    fn holders(&self) -> Vec<Key> {
+        with_venue!(self, it => it.holders(), _ => vec![])
+    }
+
+    fn reporters(&self) -> Vec<Key> {
+        with_parts!(self, (shared, _) => shared.terms.reporters.clone(), old => old.terms.reporters.clone())
+    }
+
+    fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader> {
+        if let Self::V4(venue) = self
+            && let Some(family) = venue.family_trader(signer, account.unwrap_or(signer))
+        {
+            return Some(family);
+        }
+        with_parts!(self, (shared, traders) => {
+            let id = traders.accounts.find(account.unwrap_or(signer))?;
+            let account = &traders.accounts[id];
+            let mut agents = account.agents.iter().filter(|it| shared.now < it.until);
+            let credits = account.holdings.iter().map(|holding| {
+                let [backing, ..] = holding.tallies();
+                shared.listings[holding.asset].credit(backing.claimed)
+            });
+            (account.key == *signer || agents.any(|it| it.key == *signer)).then(|| Trader {
+                account: id.0,
+                credit: credits.sum::<Usd>() + account.cash.max(Usd::ZERO),
+                has_positions: !account.positions().is_empty(),
+            })
+        }, _ => None)
+    }
+
+    fn warm_traders(&self, keys: &[Key]) {
+        if let Self::V4(venue) = self {
+            let accounts = &venue.traders.accounts;
+            accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));
+        }
+    }
+
+    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
+        match self {
+            Self::V1(_) => Reading::now(self.query(context, query)),
+            Self::V3(venue) => venue.read(context, query).within_some(|it| match it {
+                Self::V3(venue) => Some(&mut **venue),
+                _ => None,
+            }),
+            Self::V4(venue) => venue.read(context, query).within_some(|it| match it {
+                Self::V4(venue) => Some(&mut **venue),
+                _ => None,
+            }),
+        }
+    }
+
+    fn tables(&mut self) -> Vec<Listed<'_>> {
+        with_venue!(self, it => it.tables(), _ => vec![])
+    }
+
+    fn reindex(&mut self) -> io::Result<()> {
+        with_venue!(self, it => it.reindex(), _ => Ok(()))
+    }
+
+    fn prepare(&mut self) {
+        with_venue!(self, it => it.prepare(), _ => ())
+    }
+
+    fn drop_indexes(&mut self) {
+        if let Self::V4(venue) = self {
+            venue.books.drop_indexes();
+            venue.treasury.repairs.all_totals().for_each(|totals| totals.drop_index());
+        }
+    }
+
+    fn begin_conversion(&self, to: Version) -> Option<Box<dyn Conversion<Self>>> {
+        let is_needed = matches!(self, Self::V3(_)) && to > Version::V3;
+        is_needed.then(|| Box::new(Rounds::default()) as _)
+    }
+
+    fn counted_rows(&self) -> u32 {
+        with_venue!(self, it => it.counted_rows(), _ => 0)
+    }
+
+    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+
+    fn totals(&self) -> certified::Totals {
+        let Self::V4(venue) = self else { unreachable!("only version 4 is certified") };
+        venue.totals()
+    }
+
+    fn has_work(&self) -> bool {
+        with_venue!(self, it => it.has_work(), _ => false)
+    }
+}
