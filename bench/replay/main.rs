@@ -22,7 +22,7 @@ use clap::Parser;
 use cpu_time::ThreadTime;
 use ledger::{CheckedBlock, Cutting, Ledger, Piece};
 use link::Link;
-use venue::Versioned;
+use venues::Versioned;
 use wire::{Effects, LedgerId, Span, Stamp, Verified};
 
 use crate::record::{Entries, Entry};

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use ledger::{Context, Ledger, Rules};
 use serde::Serialize;
 use utoipa::ToSchema;
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 use crate::{ACCOUNTS_MAX, Forecast, Scenario, ratio, rehearsal};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 use crate::VenueCopy;

@@ -5,7 +5,7 @@
 //! notice that. A link that is not fresh at the start never comes back.
 
 use ledger::{Context, LinkState, Peer, Rules};
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 use crate::copy::{listings, totals};

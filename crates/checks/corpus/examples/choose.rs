@@ -11,7 +11,7 @@ use std::{env, fs, io, panic, thread};
 use tidewater_corpus::{Case, Restarts};
 use wire::{Branch, Change, Version, with_forced};
 
-type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
+type Replay = tidewater_corpus::Replay<venues::Versioned, collateral::Collateral>;
 
 /// Single branches are forced only on those histories of the money search that are kept, or this short.
 const BYTES_TRIED_MAX: u64 = 100_000;

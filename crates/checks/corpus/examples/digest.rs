@@ -6,7 +6,7 @@ use std::{env, fs, io, panic};
 
 use tidewater_corpus::{Case, Restarts};
 
-type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
+type Replay = tidewater_corpus::Replay<venues::Versioned, collateral::Collateral>;
 
 fn main() -> io::Result<()> {
     // A test that changes its ledger by hand can record a step that no ledger could run.

@@ -7,7 +7,7 @@ use std::{fs, thread};
 use tidewater_corpus::{Case, Restarts};
 use wire::{Change, with_forced};
 
-type Replay = tidewater_corpus::Replay<venue::Versioned, collateral::Collateral>;
+type Replay = tidewater_corpus::Replay<venues::Versioned, collateral::Collateral>;
 
 /// The cases that tell the two forms of each changed rule apart.
 const CHANGES: [&str; 3] = ["v2/changes", "v3/changes", "v4/changes"];

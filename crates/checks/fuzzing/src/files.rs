@@ -6,7 +6,7 @@ use collateral::Collateral;
 use host::simulated::{DiskImage, Machine, World};
 use ledger::Ledger;
 use store::{Entry, LogId, Options, Store};
-use venue::Versioned;
+use venues::Versioned;
 use wire::Deployment;
 
 use crate::ledgers::saved;

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use collateral::Collateral;
 use fixtures::{Solo, deployment, key};
 use ledger::Rules;
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 pub(crate) const HOME: LedgerId = LedgerId(1);

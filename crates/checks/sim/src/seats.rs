@@ -11,7 +11,7 @@ use futures::FutureExt;
 use host::simulated::Machine;
 use ledger::Rules;
 use tokio::sync::Notify;
-use venue::Versioned;
+use venues::Versioned;
 use wire::{LedgerId, Version};
 
 use crate::cluster::{Cluster, Job, Node};

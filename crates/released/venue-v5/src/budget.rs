@@ -18,7 +18,7 @@ use crate::{MAKERS_ASSURED, MAKERS_MAX, Venue};
 
 /// A kind of background work. They are listed in the order in which a block runs them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
-pub(crate) enum Task {
+pub enum Task {
     Samples,
     Breaches,
     Stages,
@@ -77,31 +77,31 @@ const BLOCK_ASSURED_SHARED: u32 = 4 * ACCOUNT_ASSURED_MAX;
 const BLOCK_ASSURED_MAX: u32 = 2 * BLOCK_ASSURED_SHARED;
 
 /// Looking at this many accounts takes about as long as one fill.
-pub(crate) const VISITS_PER_STEP: usize = 16;
+pub const VISITS_PER_STEP: usize = 16;
 
 /// The block's allowance for background work, and the matching that it has done.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Allowance {
+pub struct Allowance {
     /// A bit for each task that used its whole share when it last ran.
-    behind: u32,
+    pub behind: u32,
     #[borsh(skip)]
-    budget: Budget,
+    pub budget: Budget,
     /// The steps that bankruptcies took without drawing on `budget`.
     #[borsh(skip)]
-    beyond: u32,
+    pub beyond: u32,
     #[borsh(skip)]
-    matching: Matching,
+    pub matching: Matching,
 }
 
 #[derive(Clone, Default)]
-struct Matching {
-    steps: u32,
+pub struct Matching {
+    pub steps: u32,
     /// The makers met beyond those assured, in all and by each account.
-    extra: u32,
-    extra_by_account: BTreeMap<AccountId, u32>,
+    pub extra: u32,
+    pub extra_by_account: BTreeMap<AccountId, u32>,
     /// The assured makers that orders met after their first, in all and by each account.
-    assured: u32,
-    assured_by_account: BTreeMap<AccountId, u32>,
+    pub assured: u32,
+    pub assured_by_account: BTreeMap<AccountId, u32>,
 }
 
 impl Allowance {
@@ -212,7 +212,7 @@ fn bit(task: Task) -> u32 {
 
 impl Venue {
     /// Runs `work` on `task`'s share of the allowance.
-    pub(crate) fn run_task(&mut self, task: Task, work: impl FnOnce(&mut Self, &mut Budget)) {
+    pub fn run_task(&mut self, task: Task, work: impl FnOnce(&mut Self, &mut Budget)) {
         let share = self.allowance.share(task);
         let can_avoid_pause = self.shared.pause.is_none() && !self.sweep.is_searching();
         let extra =
@@ -226,9 +226,9 @@ impl Venue {
 
 /// A number of steps. Work that cannot stop halfway may overdraw it, and is counted in full.
 #[derive(Clone, Default)]
-pub(crate) struct Budget {
-    steps: u32,
-    spent: u32,
+pub struct Budget {
+    pub steps: u32,
+    pub spent: u32,
 }
 
 impl Budget {

@@ -13,7 +13,7 @@ use crate::scopes::{AccountMut, Custody};
 use crate::state::account::AccountId;
 
 /// An account that will be touched when the change is over.
-pub(crate) struct Changing<'a>(AccountMut<'a>);
+pub struct Changing<'a>(pub AccountMut<'a>);
 
 impl<'a> Deref for Changing<'a> {
     type Target = AccountMut<'a>;
@@ -34,21 +34,21 @@ impl DerefMut for Changing<'_> {
 impl AccountMut<'_> {
     /// Runs `work`, which changes the account, and then touches it.
     #[inline]
-    pub(crate) fn change<T>(&mut self, work: impl FnOnce(&mut Changing) -> T) -> T {
+    pub fn change<T>(&mut self, work: impl FnOnce(&mut Changing) -> T) -> T {
         let result = work(&mut Changing(self.reborrow()));
         self.touch();
         result
     }
 
     /// For a change that leaves the account's standing exactly as it was, and so needs no touch.
-    pub(crate) fn neutral(&mut self) -> Changing<'_> {
+    pub fn neutral(&mut self) -> Changing<'_> {
         Changing(self.reborrow())
     }
 }
 
 impl Changing<'_> {
     /// Changes the account's cash other than by a fill.
-    pub(crate) fn move_cash(&mut self, context: &mut Context, change: Usd, reason: CashReason) {
+    pub fn move_cash(&mut self, context: &mut Context, change: Usd, reason: CashReason) {
         let account = &mut *self.account;
         account.cash += change;
         context.emit(Event::Cash { account: account.key, reason, change, cash: account.cash });
@@ -59,7 +59,7 @@ impl Changing<'_> {
 impl Custody<'_> {
     /// Runs `work`, which changes an account and the treasury, and then touches the account.
     #[inline]
-    pub(crate) fn change<T>(
+    pub fn change<T>(
         &mut self,
         id: AccountId,
         work: impl FnOnce(&mut Changing, &mut Treasury) -> T,
@@ -68,7 +68,7 @@ impl Custody<'_> {
     }
 
     /// Changes an account's cash, and nothing else.
-    pub(crate) fn move_cash(
+    pub fn move_cash(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -80,7 +80,7 @@ impl Custody<'_> {
 
     /// Closes the accounts that this block has emptied, so that nothing is kept for free. Their
     /// agents and dead-man's switches go with them.
-    pub(crate) fn close_empty_accounts(&mut self) {
+    pub fn close_empty_accounts(&mut self) {
         for id in std::mem::take(&mut self.traders.queues.emptied) {
             let account = &self.traders.accounts[id];
             let is_done = account.is_empty() && self.treasury.write_downs.owed_to(id) == Usd::ZERO;

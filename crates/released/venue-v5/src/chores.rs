@@ -8,14 +8,14 @@ use ledger::Context;
 use crate::Venue;
 
 impl Venue {
-    pub(crate) fn do_chores(&mut self) {
+    pub fn do_chores(&mut self) {
         self.traders.claims.calendar.catch_up();
         self.treasury.repairs.count(&mut self.treasury.uncounted);
     }
 
     /// Does the chores so far beside `work`, and then those that it adds. It must read neither the
     /// calendar nor the books of the links, which are away meanwhile.
-    pub(crate) fn with_chores<T>(
+    pub fn with_chores<T>(
         &mut self,
         context: &mut Context,
         work: impl FnOnce(&mut Self, &mut Context) -> T,

@@ -14,14 +14,14 @@ use crate::state::stake::NetPosition;
 
 impl Books {
     /// A delisted market whose final price is in force, and which is not empty yet.
-    pub(crate) fn market_to_empty(&self, shared: &Shared) -> Option<MarketId> {
+    pub fn market_to_empty(&self, shared: &Shared) -> Option<MarketId> {
         let ended = shared.listings.markets.iter().filter(|it| it.is_at_final_price());
         ended.map(|it| it.terms.id).find(|market| !self[*market].is_empty())
     }
 }
 
 impl Exchange<'_> {
-    pub(crate) fn empty_delisted_markets(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn empty_delisted_markets(&mut self, context: &mut Context, budget: &mut Budget) {
         while let Some(market) = self.books.market_to_empty(self.shared)
             && !budget.is_spent()
         {
@@ -43,7 +43,7 @@ impl Exchange<'_> {
 impl AccountRef<'_> {
     /// A delisted position, which closes out of turn if the account is in trouble. It carries no more
     /// risk, so nothing else may be closed for its margin.
-    pub(crate) fn delisted_position(&self) -> Option<Closing> {
+    pub fn delisted_position(&self) -> Option<Closing> {
         let is_final = |it: &NetPosition| self.shared.listings[it.market].is_at_final_price();
         let position = self.account.positions().nets().find(is_final)?;
         Some(Closing::whole(self.shared, self.id, position, Cause::Delisting))

@@ -11,7 +11,7 @@ use crate::state::stake::NetPosition;
 
 impl AccountRef<'_> {
     /// The asset that is being `seized` is listed however many the account has.
-    pub(crate) fn figures(&self, standing: &Standing, seized: Option<AssetId>) -> Box<Figures> {
+    pub fn figures(&self, standing: &Standing, seized: Option<AssetId>) -> Box<Figures> {
         let (positions, exposure) = (self.account.positions(), &standing.exposure);
         let holdings = self.account.holdings.iter().enumerate();
         let listed = holdings.filter(|(i, it)| *i < FIGURES_ASSETS_MAX || Some(it.asset) == seized);

@@ -21,7 +21,7 @@ use crate::trading::impact::Obstructed;
 
 /// What the current round of samples does.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Sampling {
+pub struct Sampling {
     /// Whether it cancels the orders that it finds could not fill.
     pub cancels: bool,
     /// Whether it counts in a market that has a sample already.
@@ -40,7 +40,7 @@ impl Default for Sampling {
 
 impl Venue {
     /// Continues the round of samples of each market's premium.
-    pub(crate) fn take_samples(
+    pub fn take_samples(
         &mut self,
         context: &mut Context,
         inbox: &[(LedgerId, Message)],
@@ -92,7 +92,7 @@ impl Venue {
 
     /// Counts `elapsed` in each market that is open, and charges the funding that has fallen due.
     /// A market whose price is in doubt keeps what has accrued until the price is back.
-    pub(crate) fn accrue_funding(&mut self, context: &mut Context, elapsed: Span) {
+    pub fn accrue_funding(&mut self, context: &mut Context, elapsed: Span) {
         self.shared.listings.pass_time(elapsed);
         if self.shared.listings.is_quiet(self.shared.now) {
             return;
@@ -159,7 +159,7 @@ impl Venue {
 
 impl AccountMut<'_> {
     /// Moves the funding that has accrued on one position to cash.
-    pub(crate) fn pay_funding(&mut self, context: &mut Context, market: MarketId) {
+    pub fn pay_funding(&mut self, context: &mut Context, market: MarketId) {
         let (mut position, listed) = (self.account.position(market), &self.shared.listings[market]);
         let Some(dust) = position.funding_dust(listed) else { return };
         self.totals.add_funding_dust(market, dust);

@@ -1,3 +1,5 @@
+//! Frozen: the venue of release 0.4.0, with its state made public so that it can be converted.
+//!
 //! The venue: linear perpetuals with cross margin, backed by liens on other ledgers.
 //!
 //! [`Venue`] is a pure function of its state and a block. It knows nothing of I/O, clocks or
@@ -8,48 +10,45 @@
 //!
 //! The state is in four `parts.rs`, and each rule is a method of the narrowest of the `scopes.rs` that
 //! has all it needs. `state/` lays the parts out in memory, and knows no rule.
-//!
-//! All of that knows only the newest version of the rules. `versioned/` runs blocks of earlier
-//! versions on the frozen venues, and converts their state.
 
-mod budget;
-mod change;
-mod chores;
-mod collateral;
-mod delisting;
-mod figures;
-mod funding;
-mod loss;
-mod margin;
-mod math;
-mod notes;
-mod operators;
-mod oracle;
-mod parts;
-mod pause;
-mod preferences;
-mod preview;
-mod reading;
-mod records;
-mod reports;
-mod scopes;
-mod settlement;
-mod shards;
-mod shortfalls;
-mod sorting;
-mod standing;
-mod state;
-mod stored;
-mod sub_accounts;
-mod trading;
-mod venue;
-mod versioned;
-mod views;
-mod warm;
+#![allow(clippy::len_without_is_empty)]
+
+pub mod budget;
+pub mod change;
+pub mod chores;
+pub mod collateral;
+pub mod delisting;
+pub mod figures;
+pub mod funding;
+pub mod loss;
+pub mod margin;
+pub mod math;
+pub mod notes;
+pub mod operators;
+pub mod oracle;
+pub mod parts;
+pub mod pause;
+pub mod preferences;
+pub mod preview;
+pub mod reading;
+pub mod records;
+pub mod reports;
+pub mod scopes;
+pub mod settlement;
+pub mod shards;
+pub mod shortfalls;
+pub mod sorting;
+pub mod standing;
+pub mod state;
+pub mod stored;
+pub mod sub_accounts;
+pub mod trading;
+pub mod venue;
+pub mod views;
+pub mod warm;
 
 pub use sub_accounts::TRANSFERS_PER_HOUR;
 pub use venue::Venue;
-pub use versioned::Versioned;
 
 /// The most open orders, held ones included, in one account.
 pub const ACCOUNT_ORDERS_MAX: usize = 100_000;

@@ -16,19 +16,19 @@ use crate::state::stake::Exposure;
 
 /// An account as new risk, a release or a payout sees it.
 #[derive(Default)]
-pub(crate) struct Backing {
-    credit: Usd,
+pub struct Backing {
+    pub credit: Usd,
     /// Cash, net of unrealised loss and of what is doubted in unconfirmed seizures.
     pub cash: Usd,
     /// `cash`, after any deficit's share is taken off.
-    counted_cash: Usd,
+    pub counted_cash: Usd,
     /// What would count as well if links were fresh and no collateral price were in doubt.
-    withheld: Usd,
-    stale_link: Option<LedgerId>,
+    pub withheld: Usd,
+    pub stale_link: Option<LedgerId>,
     /// Whether some of `withheld` is cash that rests on others' prices in doubt.
-    fund_in_doubt: bool,
+    pub fund_in_doubt: bool,
     /// Whether some of it was locked while a report was overdue, or was seized without a price.
-    awaits_report: bool,
+    pub awaits_report: bool,
 }
 
 impl Backing {
@@ -38,7 +38,7 @@ impl Backing {
 }
 
 /// An account whose tallies have just been brought up to this block's bounds.
-pub(crate) struct Staged<'a>(AccountRef<'a>);
+pub struct Staged<'a>(pub AccountRef<'a>);
 
 impl<'a> Deref for Staged<'a> {
     type Target = AccountRef<'a>;
@@ -52,13 +52,13 @@ impl<'a> Deref for Staged<'a> {
 impl AccountMut<'_> {
     /// Stages the account in place, so that judging it again in this block costs little.
     #[inline]
-    pub(crate) fn staged(&mut self) -> Staged<'_> {
+    pub fn staged(&mut self) -> Staged<'_> {
         self.stage();
         Staged(self.read())
     }
 
     #[inline]
-    pub(crate) fn stage(&mut self) {
+    pub fn stage(&mut self) {
         self.restage();
         self.account.remember_exposure(&self.shared.listings);
     }
@@ -66,7 +66,7 @@ impl AccountMut<'_> {
 
 impl AccountRef<'_> {
     /// Lets `judge` see the account staged, and changes nothing. It is copied only if it needs restaging.
-    pub(crate) fn with_staged<T>(&self, judge: impl FnOnce(Staged) -> T) -> T {
+    pub fn with_staged<T>(&self, judge: impl FnOnce(Staged) -> T) -> T {
         if self.are_staged(&self.account.holdings) {
             return judge(Staged(*self));
         }
@@ -76,7 +76,7 @@ impl AccountRef<'_> {
     }
 
     /// Judges it with these `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
-    pub(crate) fn backing(
+    pub fn backing(
         &self,
         treasury: &Treasury,
         holdings: &[Holding],
@@ -130,7 +130,7 @@ impl AccountRef<'_> {
     }
 
     /// The cash from the unconfirmed seizures of `holding` whose liens back no new risk.
-    pub(crate) fn doubtful_cash(&self, holding: &Holding) -> Usd {
+    pub fn doubtful_cash(&self, holding: &Holding) -> Usd {
         match self.backs_new_risk(holding) {
             true => holding.seized_value() - holding[Phase::Backing].seized_value,
             false => holding.seized_value(),
@@ -163,7 +163,7 @@ impl AccountRef<'_> {
     }
 
     /// What is left of `backing` after `needed`. A refusal is retryable if waiting could cure it.
-    pub(crate) fn cover(
+    pub fn cover(
         &self,
         treasury: &Treasury,
         backing: &Backing,
@@ -185,7 +185,7 @@ impl AccountRef<'_> {
     }
 
     /// The refusal that names the first of its prices that is in doubt.
-    pub(crate) fn first_doubt(&self) -> Option<Refusal> {
+    pub fn first_doubt(&self) -> Option<Refusal> {
         let markets =
             self.account.positions().iter().map(|it| Priced::Market { market: it.market });
         let assets = self.account.holdings.iter().map(|it| it.asset);
@@ -195,7 +195,7 @@ impl AccountRef<'_> {
     }
 
     /// A link that has just gone stale, and that its claims or its cash may rest on.
-    pub(crate) fn briefly_stale_link(&self, treasury: &Treasury) -> Option<LedgerId> {
+    pub fn briefly_stale_link(&self, treasury: &Treasury) -> Option<LedgerId> {
         let own = self.account.holdings.iter().map(|it| self.asset(it).terms.ledger);
         let has_cash = treasury.cash_share().of(self.account.cash) < self.account.cash;
         let in_fund = treasury.stale_link_in_fund(self.shared).filter(|_| has_cash);
@@ -203,7 +203,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether the claims of `holding` that are far enough from expiry back new risk now.
-    pub(crate) fn backs_new_risk(&self, holding: &Holding) -> bool {
+    pub fn backs_new_risk(&self, holding: &Holding) -> bool {
         let asset = self.asset(holding);
         !holding.is_pending() && !asset.pricing.is_missing() && self.link(holding).backs_new_risk
     }
@@ -212,13 +212,13 @@ impl AccountRef<'_> {
 impl Staged<'_> {
     /// What backs its new risk, given its `exposure`.
     #[inline]
-    pub(crate) fn available(&self, treasury: &Treasury, exposure: &Exposure) -> Usd {
+    pub fn available(&self, treasury: &Treasury, exposure: &Exposure) -> Usd {
         let net_cash = exposure.net_cash(self.account.cash);
         self.backing(treasury, &self.account.holdings, net_cash, true).available()
     }
 
     /// Refuses unless the account, with `cash` and `exposure` in place of its own, has initial margin.
-    pub(crate) fn check_new_risk(
+    pub fn check_new_risk(
         &self,
         treasury: &Treasury,
         cash: Usd,

@@ -5,7 +5,7 @@ use wire::{Amount, FinePrice, MICRO, Price, Rate, Size, Usd};
 
 /// `a` × `b` ÷ `c` for a positive `c`. The product may be any size, and the result saturates.
 #[inline]
-pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
+pub fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
     #[cold]
     fn widest(a: i128, b: i128, c: i128) -> i128 {
         let quotient = (I256::new(a) * I256::new(b)).div_euclid(I256::new(c));
@@ -27,12 +27,12 @@ fn floor_div(product: i128, c: i128) -> i128 {
 }
 
 /// What [`mul_div_floor`] drops, out of `c`, which must be below 2⁶³.
-pub(crate) fn mul_remainder(a: i128, b: i128, c: i128) -> i128 {
+pub fn mul_remainder(a: i128, b: i128, c: i128) -> i128 {
     a.rem_euclid(c) * b.rem_euclid(c) % c
 }
 
 #[inline]
-pub(crate) fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
+pub fn mul_div_ceil(a: i128, b: i128, c: i128) -> i128 {
     -mul_div_floor(-a, b, c)
 }
 
@@ -66,44 +66,44 @@ fn scale_ceil(a: i128, b: i128) -> Usd {
 
 /// What `size` costs at `price`, with its sign.
 #[inline]
-pub(crate) fn value_floor(size: Size, price: Price) -> Usd {
+pub fn value_floor(size: Size, price: Price) -> Usd {
     scale_floor(size.wide(), price.wide())
 }
 
 #[inline]
-pub(crate) fn value_ceil(size: Size, price: Price) -> Usd {
+pub fn value_ceil(size: Size, price: Price) -> Usd {
     scale_ceil(size.wide(), price.wide())
 }
 
 /// A size times a [`FinePrice`] is in this fraction of a micro-dollar.
-pub(crate) const FINE_UNIT: i128 = MICRO * FinePrice::PER_MICRO;
+pub const FINE_UNIT: i128 = MICRO * FinePrice::PER_MICRO;
 
 #[inline]
-pub(crate) fn fine_value_floor(size: Size, price: FinePrice) -> Usd {
+pub fn fine_value_floor(size: Size, price: FinePrice) -> Usd {
     Usd(mul_div_floor(size.wide(), price.0, FINE_UNIT))
 }
 
-pub(crate) fn fine(price: Price) -> FinePrice {
+pub fn fine(price: Price) -> FinePrice {
     price.into()
 }
 
-pub(crate) fn coarse_floor(price: FinePrice) -> Price {
+pub fn coarse_floor(price: FinePrice) -> Price {
     Price(clamp_unsigned(price.0 / FinePrice::PER_MICRO))
 }
 
 #[inline]
-pub(crate) fn share_floor(value: Usd, rate: Rate) -> Usd {
+pub fn share_floor(value: Usd, rate: Rate) -> Usd {
     scale_floor(value.0, rate.wide())
 }
 
 #[inline]
-pub(crate) fn share_ceil(value: Usd, rate: Rate) -> Usd {
+pub fn share_ceil(value: Usd, rate: Rate) -> Usd {
     scale_ceil(value.0, rate.wide())
 }
 
 /// What `amount` is worth at `price` less `discount`.
 #[inline]
-pub(crate) fn worth_floor(amount: Amount, price: Price, discount: Rate) -> Usd {
+pub fn worth_floor(amount: Amount, price: Price, discount: Rate) -> Usd {
     #[inline(never)]
     fn wide(amount: Amount, price: Price, discount: Rate) -> Usd {
         Usd(mul_div_floor(amount.wide(), price.wide() * (MICRO - discount.wide()), MICRO * MICRO))
@@ -118,31 +118,31 @@ pub(crate) fn worth_floor(amount: Amount, price: Price, discount: Rate) -> Usd {
 }
 
 /// The least amount that is worth `value` at a positive `price` less `discount`.
-pub(crate) fn amount_ceil(value: Usd, price: Price, discount: Rate) -> Amount {
+pub fn amount_ceil(value: Usd, price: Price, discount: Rate) -> Amount {
     let unit = price.wide() * (MICRO - discount.wide());
     Amount(clamp_unsigned(mul_div_ceil(value.0, MICRO * MICRO, unit)))
 }
 
 /// The most that `value` buys at a positive `price`.
-pub(crate) fn amount_floor(value: Usd, price: Price) -> Amount {
+pub fn amount_floor(value: Usd, price: Price) -> Amount {
     Amount(clamp_unsigned(mul_div_floor(value.0, MICRO, price.wide())))
 }
 
-pub(crate) fn clamp_unsigned(number: i128) -> u64 {
+pub fn clamp_unsigned(number: i128) -> u64 {
     number.clamp(0, u64::MAX.into()) as u64
 }
 
 #[inline]
-pub(crate) fn magnitude(size: Size) -> Size {
+pub fn magnitude(size: Size) -> Size {
     Size(size.0.abs())
 }
 
-pub(crate) fn gap(old: Price, new: Price) -> Price {
+pub fn gap(old: Price, new: Price) -> Price {
     Price(old.0.abs_diff(new.0))
 }
 
 /// `size`, rounded down to whole lots.
-pub(crate) fn lots_floor(size: Size, lot: Size) -> Size {
+pub fn lots_floor(size: Size, lot: Size) -> Size {
     Size(size.0 - size.0 % lot.0)
 }
 

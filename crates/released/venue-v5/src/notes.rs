@@ -9,19 +9,19 @@ use crate::parts::Queues;
 use crate::scopes::AccountMut;
 use crate::state::account::AccountId;
 
-pub(crate) enum Queued<'a> {
+pub enum Queued<'a> {
     Now(&'a mut Queues),
     Later(&'a Queues, &'a mut Notes),
 }
 
 /// A shard's changes to the queues.
-pub(crate) struct Notes {
-    touched: Vec<AccountId>,
-    others: Vec<(AccountId, Note)>,
+pub struct Notes {
+    pub touched: Vec<AccountId>,
+    pub others: Vec<(AccountId, Note)>,
 }
 
 /// One that captures nothing, as most do, takes no memory.
-type Note = Box<dyn FnOnce(&mut Queues, AccountId) + Send>;
+pub type Note = Box<dyn FnOnce(&mut Queues, AccountId) + Send>;
 
 impl Deref for Queued<'_> {
     type Target = Queues;
@@ -69,7 +69,7 @@ impl Notes {
 impl AccountMut<'_> {
     /// Has `change` made to the queues, with this account's id.
     #[inline]
-    pub(crate) fn note(&mut self, change: impl FnOnce(&mut Queues, AccountId) + Send + 'static) {
+    pub fn note(&mut self, change: impl FnOnce(&mut Queues, AccountId) + Send + 'static) {
         match &mut self.queues {
             Queued::Now(queues) => change(queues, self.id),
             Queued::Later(_, notes) => notes.others.push((self.id, Box::new(change))),

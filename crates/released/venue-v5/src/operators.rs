@@ -13,7 +13,7 @@ use crate::state::listings::{AssetState, MarketState};
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
-    pub(crate) fn require_current(
+    pub fn require_current(
         &self,
         context: &Context,
         command: &Command,
@@ -42,7 +42,7 @@ impl Venue {
         basis.require_unchanged(command, context.version)
     }
 
-    pub(crate) fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
+    pub fn operate(&mut self, context: &mut Context, operation: &Operation) -> Outcome {
         self.shared.listings.stir();
         let operated = Event::Operated { operation: Box::new(operation.clone()) };
         match operation {

@@ -16,7 +16,7 @@ use crate::state::stops::Due;
 
 impl Shared {
     /// Reports do not outlive an outage. One does not renew the wait for a price, and uses up at most a quarter.
-    pub(crate) fn forget_prices_after_outage(&mut self, elapsed: Span) {
+    pub fn forget_prices_after_outage(&mut self, elapsed: Span) {
         let was_down = self.links.is_jump(elapsed);
         let passed = if was_down { elapsed.min(Span(self.price_wait().0 / 4)) } else { elapsed };
         self.awaited_prices.age(passed);
@@ -28,7 +28,7 @@ impl Shared {
     }
 
     /// Drops every report. Each price that this makes old is awaited, for as long as a report may last.
-    pub(crate) fn forget_prices(&mut self) {
+    pub fn forget_prices(&mut self) {
         self.listings.stir();
         let wait = self.price_wait();
         for (of, _) in self.listings.priced().filter(|(_, it)| !it.is_missing()) {
@@ -79,7 +79,7 @@ impl Shared {
 
 impl Venue {
     /// Sets the prices that this whole block is judged at.
-    pub(crate) fn update_prices(&mut self, context: &mut Context) {
+    pub fn update_prices(&mut self, context: &mut Context) {
         let Shared { now, listings, old_prices, pause, .. } = &self.shared;
         if pause.is_some() || !listings.is_quiet(*now) || old_prices.any_waiting(listings) {
             self.shared.listings.stir();
@@ -156,7 +156,7 @@ impl Venue {
     }
 
     /// Works out which prices are in doubt, by the terms now in force, and announces any change.
-    pub(crate) fn assess_prices(&mut self, context: &mut Context) {
+    pub fn assess_prices(&mut self, context: &mut Context) {
         let (now, age_max, mut changed) = (self.shared.now, self.shared.terms.price_age_max, false);
         let pause = self.shared.pause;
         let mut announce = |of, pricing: &Pricing| {
@@ -199,7 +199,7 @@ impl Venue {
     }
 }
 
-pub(crate) fn check_price(price: Price) -> Result<(), Refusal> {
+pub fn check_price(price: Price) -> Result<(), Refusal> {
     let sane = (Price(1)..=Price::MAX).contains(&price);
     if sane { Ok(()) } else { Err(Refusal::out_of_range("price")) }
 }

@@ -41,7 +41,7 @@ use crate::trading::trailing::Trails;
 
 /// What every account is judged by. Only a rule of the whole [`Venue`](crate::Venue) can change it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Shared {
+pub struct Shared {
     /// The version of the block being executed, or of the last. [`stored`](crate::stored) saves it.
     #[borsh(skip)]
     pub version: Version,
@@ -69,7 +69,7 @@ pub(crate) struct Shared {
 
 /// All that belongs to one account or another. The fund's account is among them.
 #[derive(Clone, BorshSerialize)]
-pub(crate) struct Traders {
+pub struct Traders {
     pub accounts: Accounts,
     pub claims: Claims,
     pub orders: OrderCounts,
@@ -79,7 +79,7 @@ pub(crate) struct Traders {
 
 /// The accounts that some rule has yet to get to.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Queues {
+pub struct Queues {
     pub trouble: Trouble,
     pub swept: Swept,
     pub ageing: Ageing,
@@ -113,7 +113,7 @@ pub(crate) struct Queues {
 
 /// Sums over all accounts. A rule about one account adds its difference, and never reads them.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AccountTotals {
+pub struct AccountTotals {
     /// Those open now.
     pub positions: u64,
     /// Since founding.
@@ -126,7 +126,7 @@ pub(crate) struct AccountTotals {
 
 /// The collateral that the venue counts, and what it owes and is owed across the links.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Treasury {
+pub struct Treasury {
     pub assets: Vec<AssetTotals>,
     pub fund: Fund,
     pub write_downs: WriteDowns,
@@ -145,7 +145,7 @@ pub(crate) struct Treasury {
 
 /// Since founding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Counts {
+pub struct Counts {
     pub seizures: u64,
     pub late_seizures: u64,
     /// The ids last given out, which a restore from a backup moves on.

@@ -11,7 +11,7 @@ use crate::parts::Shared;
 
 impl Shared {
     #[inline]
-    pub(crate) fn require_running(&self) -> Result<(), Refusal> {
+    pub fn require_running(&self) -> Result<(), Refusal> {
         match self.pause {
             None => Ok(()),
             Some(Pause::Sweep) => Err(Refusal::MarketBusy),
@@ -22,18 +22,18 @@ impl Shared {
 
 impl Venue {
     /// Whether the venue is paused for a sweep that has accounts left to find or close.
-    pub(crate) fn is_sweeping(&self) -> bool {
+    pub fn is_sweeping(&self) -> bool {
         self.shared.pause == Some(Pause::Sweep) && self.shared.current_move.is_unfinished
     }
 
     /// Ends a pause whose cause has gone. That waits for the start of a block, so that the prices
     /// accepted meanwhile are in force before anything fills.
-    pub(crate) fn resume(&mut self, context: &mut Context) {
+    pub fn resume(&mut self, context: &mut Context) {
         self.set_pause(context, self.cause_for_pause(context));
     }
 
     /// Pauses the venue if this block has left a sweep or a write-down unfinished.
-    pub(crate) fn pause_if_unfinished(&mut self, context: &mut Context) {
+    pub fn pause_if_unfinished(&mut self, context: &mut Context) {
         self.set_pause(context, self.cause_for_pause(context).or(self.shared.pause));
     }
 

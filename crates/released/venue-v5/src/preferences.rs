@@ -15,7 +15,7 @@ use crate::trading::agents::no_account;
 use crate::trading::deposits::check_deposit;
 
 impl Custody<'_> {
-    pub(crate) fn prefer(
+    pub fn prefer(
         &mut self,
         context: &mut Context,
         signer: &Key,
@@ -84,14 +84,14 @@ impl AccountMut<'_> {
     }
 
     /// Restores the markets' own, but in the first few that are `kept`.
-    pub(crate) fn reset_initial_margins(&mut self, context: &mut Context, kept: usize) {
+    pub fn reset_initial_margins(&mut self, context: &mut Context, kept: usize) {
         while let Some([.., last]) = self.account.preferences().initial_margins.get(kept..) {
             self.choose(context, Preference::InitialMargin { market: last.market, rate: None });
         }
     }
 
     /// For an account that is about to be closed.
-    pub(crate) fn reset_preferences(&mut self, context: &mut Context) {
+    pub fn reset_preferences(&mut self, context: &mut Context) {
         self.account
             .preferences()
             .clone()

@@ -14,7 +14,7 @@ fn view(before: wire::Account, after: wire::Account, outcome: Outcome) -> View {
 }
 
 impl Venue {
-    pub(crate) fn preview(
+    pub fn preview(
         &mut self,
         context: Context,
         key: &Key,
@@ -27,7 +27,7 @@ impl Venue {
     }
 
     /// The same for the large account `id`, whose views are made on another thread.
-    pub(crate) fn read_large_preview(
+    pub fn read_large_preview(
         &mut self,
         context: Context,
         id: AccountId,

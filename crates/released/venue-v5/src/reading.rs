@@ -11,7 +11,7 @@ use crate::views::{book_view, list_orders};
 const AT_ONCE_MAX: usize = 256;
 
 impl Venue {
-    pub(crate) fn begin_reading(&mut self, context: Context, query: &Query) -> Reading<Self> {
+    pub fn begin_reading(&mut self, context: Context, query: &Query) -> Reading<Self> {
         match *query {
             Query::Account { account } if let Some(id) = self.find_large(&account) => {
                 let account = self.later_view_of(id);
@@ -47,7 +47,7 @@ impl Venue {
     }
 
     /// What makes, on another thread, the view of an account as it is now.
-    pub(crate) fn later_view_of(
+    pub fn later_view_of(
         &mut self,
         id: AccountId,
     ) -> impl FnOnce() -> wire::Account + use<> {

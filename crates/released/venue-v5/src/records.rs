@@ -17,7 +17,7 @@ use crate::state::listings::{AssetState, MarketState};
 use crate::state::stake::Position;
 use crate::state::totals::AssetTotals;
 
-pub(crate) const SOURCES: &[Source] = &[
+pub const SOURCES: &[Source] = &[
     Source { table: 0, read: read_account },
     Source { table: 1, read: read_claims },
     Source { table: 2, read: read_seizures },
@@ -60,7 +60,7 @@ fn for_each_in<T: BorshDeserialize>(
 }
 
 impl Venue {
-    pub(crate) fn certified_totals(&self) -> VenueTotals {
+    pub fn certified_totals(&self) -> VenueTotals {
         let mark = |market: &MarketState| MarketMark {
             mark: market.mark(),
             funding_index: market.funding.index,

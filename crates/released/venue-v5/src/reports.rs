@@ -14,7 +14,7 @@ use crate::state::reporting::Lead;
 
 impl Venue {
     /// Comes before the rest of the block, so that no price is fresh while the bounds miss any time.
-    pub(crate) fn read_clocks(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+    pub fn read_clocks(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
         let (now, reporters) = (&context.block, &self.shared.terms.reporters);
         let elapsed = now.stamp.since(self.shared.now);
         let ran = if self.shared.links.is_jump(elapsed) { Span(0) } else { elapsed };
@@ -57,7 +57,7 @@ impl Venue {
         Uncounted { before, after }
     }
 
-    pub(crate) fn take_report(&mut self, context: &Context, report: &Command) -> Outcome {
+    pub fn take_report(&mut self, context: &Context, report: &Command) -> Outcome {
         let seat =
             self.shared.terms.reporters.iter().position(|reporter| *reporter == report.signer);
         let seat = seat.ok_or(Refusal::NotAllowed)? as u8;
@@ -82,7 +82,7 @@ impl Venue {
 }
 
 impl Shared {
-    pub(crate) fn pricing_of(&mut self, priced: Priced) -> Result<&mut Pricing, Refusal> {
+    pub fn pricing_of(&mut self, priced: Priced) -> Result<&mut Pricing, Refusal> {
         match priced {
             Priced::Market { market } => {
                 self.listings.market(market)?;

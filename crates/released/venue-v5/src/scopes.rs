@@ -28,7 +28,7 @@ use crate::trading::scratch::Scratch;
 
 /// One account, to be judged.
 #[derive(Clone, Copy)]
-pub(crate) struct AccountRef<'a> {
+pub struct AccountRef<'a> {
     pub shared: &'a Shared,
     pub id: AccountId,
     pub account: &'a Account,
@@ -36,7 +36,7 @@ pub(crate) struct AccountRef<'a> {
 }
 
 /// One account, to be changed. Making it marks the account's row as written.
-pub(crate) struct AccountMut<'a> {
+pub struct AccountMut<'a> {
     pub shared: &'a Shared,
     pub id: AccountId,
     pub account: &'a mut Account,
@@ -47,7 +47,7 @@ pub(crate) struct AccountMut<'a> {
 }
 
 /// For moving collateral and cash in and out. It has no book.
-pub(crate) struct Custody<'a> {
+pub struct Custody<'a> {
     pub shared: &'a Shared,
     pub traders: &'a mut Traders,
     pub treasury: &'a mut Treasury,
@@ -55,7 +55,7 @@ pub(crate) struct Custody<'a> {
 }
 
 /// For placing orders and closing positions. It moves no collateral.
-pub(crate) struct Exchange<'a> {
+pub struct Exchange<'a> {
     pub shared: &'a Shared,
     pub traders: &'a mut Traders,
     pub books: &'a mut Books,
@@ -66,13 +66,13 @@ pub(crate) struct Exchange<'a> {
 
 impl Venue {
     #[inline]
-    pub(crate) fn custody(&mut self) -> Custody<'_> {
+    pub fn custody(&mut self) -> Custody<'_> {
         let Self { shared, traders, treasury, allowance, .. } = self;
         Custody { shared, traders, treasury, allowance }
     }
 
     #[inline]
-    pub(crate) fn exchange(&mut self) -> Exchange<'_> {
+    pub fn exchange(&mut self) -> Exchange<'_> {
         let Self { shared, traders, books, treasury, allowance, scratch, .. } = self;
         Exchange { shared, traders, books, treasury, allowance, scratch }
     }
@@ -98,12 +98,12 @@ macro_rules! narrows_to_an_account {
         impl $scope {
             #[inline]
             #[allow(dead_code, reason = "not every scope reads an account")]
-            pub(crate) fn account(&self, id: AccountId) -> AccountRef<'_> {
+            pub fn account(&self, id: AccountId) -> AccountRef<'_> {
                 self.traders.account(&self.shared, id)
             }
 
             #[inline]
-            pub(crate) fn account_mut(&mut self, id: AccountId) -> AccountMut<'_> {
+            pub fn account_mut(&mut self, id: AccountId) -> AccountMut<'_> {
                 self.traders.account_mut(&self.shared, id)
             }
         }

@@ -24,11 +24,11 @@ fn draws_sample(stamp: Stamp, elapsed: Span) -> bool {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Settlement {
-    settled: Stamp,
-    sampled: Stamp,
+pub struct Settlement {
+    pub settled: Stamp,
+    pub sampled: Stamp,
     /// The next account of the round, if one is running.
-    round: Option<AccountId>,
+    pub round: Option<AccountId>,
     /// How many markets have yet to be sampled for funding.
     pub unsampled: u16,
     /// [`stored`](crate::stored) saves it.
@@ -52,13 +52,13 @@ impl Settlement {
 }
 
 impl Venue {
-    pub(crate) fn next_settlement(&self) -> Stamp {
+    pub fn next_settlement(&self) -> Stamp {
         self.treasury.settlement.settled.after(self.shared.terms.settlement_interval)
     }
 
     /// Samples premiums, and at the end of an interval makes funding and repayments due, and
     /// starts a round.
-    pub(crate) fn settle(&mut self, context: &mut Context, elapsed: Span) {
+    pub fn settle(&mut self, context: &mut Context, elapsed: Span) {
         let due = self.shared.now >= self.next_settlement()
             && self.shared.permits().settle
             && self.shared.pause.is_none()
@@ -105,7 +105,7 @@ impl Venue {
 
 impl Custody<'_> {
     /// Continues the round, if one is running.
-    pub(crate) fn collect_debts(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn collect_debts(&mut self, context: &mut Context, budget: &mut Budget) {
         while let Some(id) = self.treasury.settlement.round
             && !budget.is_spent()
         {

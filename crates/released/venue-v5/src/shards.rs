@@ -19,10 +19,10 @@ use crate::state::claim_rows::ClaimRows;
 use crate::warm::ahead;
 
 /// Judging this many accounts takes about as long as fetching a row from memory.
-pub(crate) const ACCOUNTS_AHEAD: usize = 3;
+pub const ACCOUNTS_AHEAD: usize = 3;
 
 /// A piece of work for one account.
-pub(crate) trait ForAccount: Send {
+pub trait ForAccount: Send {
     fn account(&self) -> AccountId;
 
     /// About how many microseconds it takes. That decides only how work is shared among threads.
@@ -49,7 +49,7 @@ impl<T: Send> ForAccount for (AccountId, T) {
 }
 
 /// An account, the steps that its work takes, and the work.
-pub(crate) struct Weighed<T>(pub AccountId, pub usize, pub T);
+pub struct Weighed<T>(pub AccountId, pub usize, pub T);
 
 impl<T: Send> ForAccount for Weighed<T> {
     fn account(&self) -> AccountId {
@@ -62,18 +62,18 @@ impl<T: Send> ForAccount for Weighed<T> {
 }
 
 /// The accounts that some of a phase's work names. It must not be asked for any other.
-pub(crate) struct Shard<'a, 'rows> {
+pub struct Shard<'a, 'rows> {
     pub shared: &'a Shared,
-    accounts: &'a mut Lent<'rows, Account>,
-    claims: &'a mut dyn ClaimRows,
-    queues: &'a Queues,
-    notes: &'a mut Notes,
-    totals: &'a mut AccountTotals,
+    pub accounts: &'a mut Lent<'rows, Account>,
+    pub claims: &'a mut dyn ClaimRows,
+    pub queues: &'a Queues,
+    pub notes: &'a mut Notes,
+    pub totals: &'a mut AccountTotals,
 }
 
 impl Venue {
     /// Tells the runner about how many steps the block will take.
-    pub(crate) fn expect_work(
+    pub fn expect_work(
         &self,
         context: &Context,
         inbox: &[(LedgerId, Message)],
@@ -92,7 +92,7 @@ impl Venue {
 impl Traders {
     /// Does `work` on runs of `items`, which are in order of account, and returns the results in
     /// order. All the items of one account are in the same run.
-    pub(crate) fn in_shards<T: ForAccount, R: Send>(
+    pub fn in_shards<T: ForAccount, R: Send>(
         &mut self,
         context: &mut Context,
         shared: &Shared,
@@ -153,7 +153,7 @@ impl Traders {
     }
 
     /// Does `work` once for each account that `items` name, with its items. They are in order of account.
-    pub(crate) fn each_account<T: ForAccount>(
+    pub fn each_account<T: ForAccount>(
         &mut self,
         context: &mut Context,
         shared: &Shared,

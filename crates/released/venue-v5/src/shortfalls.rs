@@ -31,13 +31,13 @@ use crate::{CLAIM_VALUE_MIN, Venue};
 const CHECKED_PER_BLOCK: usize = 64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Shortfalls {
+pub struct Shortfalls {
     /// What repairs and charges took from each account, less what others have been charged for it.
-    recorded: Sorted<Key, Usd>,
-    last_checked: Option<Key>,
+    pub recorded: Sorted<Key, Usd>,
+    pub last_checked: Option<Key>,
     /// The ledgers with no statement since the venue was restored, even those that it has forgotten.
     /// Cash may have been paid there already.
-    unrepaired: Vec<LedgerId>,
+    pub unrepaired: Vec<LedgerId>,
 }
 
 impl Shortfalls {
@@ -128,7 +128,7 @@ impl Traders {
 impl Custody<'_> {
     /// Runs `restate`, and records what it takes from `accounts`. It may also give back what
     /// the repair of another link took.
-    pub(crate) fn record_shortfalls(
+    pub fn record_shortfalls(
         &mut self,
         context: &mut Context,
         ledger: LedgerId,
@@ -208,7 +208,7 @@ impl Custody<'_> {
 
     /// No debtor may get more than its shortfall, and no payer may give more than it has. One that
     /// pays out of unsure value has the shortfall in turn.
-    pub(crate) fn check_charges(
+    pub fn check_charges(
         &self,
         context: &Context,
         charges: &[Charge],
@@ -234,7 +234,7 @@ impl Custody<'_> {
         Ok(())
     }
 
-    pub(crate) fn charge(&mut self, context: &mut Context, charges: &[Charge]) {
+    pub fn charge(&mut self, context: &mut Context, charges: &[Charge]) {
         for &Charge { debtor, payer, value } in charges {
             for (account, with, change) in [(payer, debtor, -value), (debtor, payer, value)] {
                 let id = self.traders.accounts.find(&account).expect("the charges were checked");
@@ -257,7 +257,7 @@ impl Custody<'_> {
 
 impl Venue {
     /// Works out what holds up withdrawals. A pause keeps prices out of force, so it ends no shortfall.
-    pub(crate) fn update_shortfalls(&mut self, context: &Context) {
+    pub fn update_shortfalls(&mut self, context: &Context) {
         if context.since_restore.is_some() && self.shared.has(Change::RepairNamesLosses) {
             self.custody().note_unrepaired(context);
         }
@@ -270,7 +270,7 @@ impl Venue {
         self.shared.keeps_lapsed_on = self.shared.links.ledgers().filter(keeps).collect();
     }
 
-    pub(crate) fn shortfall_page(&self, context: &Context, after: Option<Key>) -> ShortfallPage {
+    pub fn shortfall_page(&self, context: &Context, after: Option<Key>) -> ShortfallPage {
         ShortfallPage {
             shortfalls: self.shortfalls_after(context, after).take(PAGE_MAX).collect(),
             unrepaired: self.treasury.shortfalls.unrepaired.clone(),
@@ -292,7 +292,7 @@ impl Venue {
     }
 
     /// The debts stay on their accounts, and count against the fund like any other bad debt.
-    pub(crate) fn accept_shortfalls(
+    pub fn accept_shortfalls(
         &mut self,
         context: &Context,
         total_max: Usd,

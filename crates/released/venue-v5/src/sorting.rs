@@ -4,7 +4,7 @@
 const RADIX_FROM: usize = 96;
 
 /// A stable sort.
-pub(crate) fn sort_by_number<T, K: radsort::Key + Ord>(items: &mut [T], key: impl Fn(&T) -> K) {
+pub fn sort_by_number<T, K: radsort::Key + Ord>(items: &mut [T], key: impl Fn(&T) -> K) {
     if items.len() < RADIX_FROM {
         items.sort_by_key(key);
     } else if !items.is_sorted_by_key(&key) {

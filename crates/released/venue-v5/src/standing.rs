@@ -15,7 +15,7 @@ use crate::state::permits::Excuse;
 use crate::state::stake::Exposure;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Standing {
+pub struct Standing {
     pub exposure: Exposure,
     /// Cash, unrealised result and funding.
     pub balance: Usd,
@@ -25,11 +25,11 @@ pub(crate) struct Standing {
     /// The cash from unconfirmed seizures on liens that may have expired, or on sealed claims.
     pub overdue: Usd,
     /// The part of `overdue` whose liens cannot have expired yet.
-    sealed_cash: Usd,
+    pub sealed_cash: Usd,
     /// The cash from seizures that wait for a price.
     pub provisional: Usd,
     /// The part of `fetch` and `balance` on which no loss may rest.
-    unreliable: Usd,
+    pub unreliable: Usd,
     /// The most that the end of a grace or of a doubt can add to that.
     pub may_turn_unreliable: Usd,
     /// The part of `lapsed_credit` and `overdue` that a grace or a retirement excuses.
@@ -37,11 +37,11 @@ pub(crate) struct Standing {
     /// What seizing every claim would raise at the last accepted prices.
     pub fetch: Usd,
     /// The part of `fetch` from units that were locked during a doubt.
-    added_fetch: Usd,
+    pub added_fetch: Usd,
     /// What reported falls and old prices take off that.
-    fallen_fetch: Usd,
+    pub fallen_fetch: Usd,
     /// The part of `fetch` from units that will count as added if a doubt begins before the next report.
-    unreported_fetch: Usd,
+    pub unreported_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -51,9 +51,9 @@ pub(crate) struct Standing {
     pub in_doubt: bool,
     /// What its claims in doubt may count for beyond their credit. With the value of its positions
     /// in doubt, that is all the benefit that it gets, so dust cannot put off a liquidation.
-    claims_benefit: Usd,
+    pub claims_benefit: Usd,
     /// How far `credit` and provisional cash would fall at the worse values.
-    credit_at_risk: Usd,
+    pub credit_at_risk: Usd,
 }
 
 impl Standing {
@@ -174,7 +174,7 @@ impl Standing {
 
 impl AccountMut<'_> {
     /// Restages the account, and judges it for a breach.
-    pub(crate) fn current_standing(&mut self) -> Standing {
+    pub fn current_standing(&mut self) -> Standing {
         self.stage();
         self.read().last_standing()
     }
@@ -182,7 +182,7 @@ impl AccountMut<'_> {
 
 impl AccountRef<'_> {
     /// Judges the account for a breach, with its claims in the stages that they were last seen in.
-    pub(crate) fn last_standing(&self) -> Standing {
+    pub fn last_standing(&self) -> Standing {
         let exposure = self.account.position_exposure(&self.shared.listings);
         let mut standing = Standing {
             exposure,
@@ -304,7 +304,7 @@ impl AccountRef<'_> {
     }
 
     /// The lapsed claims of `holding` that a grace excuses.
-    pub(crate) fn excused_claims(&self, holding: &Holding) -> Amount {
+    pub fn excused_claims(&self, holding: &Holding) -> Amount {
         match self.link(holding).excuses {
             Excuse::Nothing => Amount::ZERO,
             Excuse::Unexpired => holding[Phase::Lapsed].claimed,
@@ -313,7 +313,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether the lapsed claim at `place` is one of those.
-    pub(crate) fn is_excused(&self, place: Place) -> bool {
+    pub fn is_excused(&self, place: Place) -> bool {
         let links = &self.shared.links;
         match links[place.ledger].excuses {
             Excuse::Nothing => false,
@@ -326,7 +326,7 @@ impl AccountRef<'_> {
 
     /// What dark links take off an account's equity, beyond what a grace excuses. Their liens may
     /// well have been renewed.
-    pub(crate) fn lost_in_the_dark(&self) -> Usd {
+    pub fn lost_in_the_dark(&self) -> Usd {
         let lost = |holding: &Holding| {
             let unexcused = holding.lapsed() - self.excused_claims(holding);
             let overdue = holding[Phase::Overdue].seized_value;
@@ -337,7 +337,7 @@ impl AccountRef<'_> {
     }
 
     /// Solvency at the worse values, without the liens on dark links that may have expired.
-    pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
+    pub fn sure_solvency(&self, standing: &Standing) -> Usd {
         let late = |holding: &Holding| match self.link(holding).is_dark() {
             true => holding[Phase::Overdue].seized_value + holding.sealed_cash(),
             false if self.shared.has(Change::SealedClaims) => self.unreliable_cash(holding),

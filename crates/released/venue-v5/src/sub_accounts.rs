@@ -15,7 +15,7 @@ const WEIGHED_MAX: usize = 64;
 
 impl Custody<'_> {
     /// Moves cash that `from` could have had paid out in full.
-    pub(crate) fn transfer_cash(
+    pub fn transfer_cash(
         &mut self,
         context: &mut Context,
         from: Key,
@@ -80,7 +80,7 @@ impl Custody<'_> {
 }
 
 impl Venue {
-    pub(crate) fn sub_accounts_page(&self, parent: &Key, after: Option<Key>) -> Vec<Key> {
+    pub fn sub_accounts_page(&self, parent: &Key, after: Option<Key>) -> Vec<Key> {
         let open = self.traders.accounts.sub_accounts(parent.sub_accounts_after(after));
         open.map(|(key, _)| key).take(SUB_ACCOUNTS_PER_PAGE).collect()
     }
@@ -88,7 +88,7 @@ impl Venue {
     /// The one share of the leader's turns that a parent and its sub-accounts have, if `signer` may
     /// use it for `account`. A sub-account's key does not lead to its parent's account, so the agents of
     /// all the sub-accounts go by the first of them.
-    pub(crate) fn family_trader(&self, signer: &Key, account: &Key) -> Option<Trader> {
+    pub fn family_trader(&self, signer: &Key, account: &Key) -> Option<Trader> {
         let accounts = &self.traders.accounts;
         let subs = accounts.sub_accounts(account.sub_accounts_after(None));
         let mut members = Vec::from_iter(subs.map(|(_, id)| id).take(WEIGHED_MAX));

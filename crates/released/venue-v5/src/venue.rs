@@ -29,17 +29,17 @@ const EVENTS_KEPT_MAX: usize = 1 << 16;
 /// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone)]
 pub struct Venue {
-    pub(crate) shared: Shared,
-    pub(crate) traders: Traders,
-    pub(crate) books: Books,
-    pub(crate) treasury: Treasury,
-    pub(crate) reporting: Reporting,
-    pub(crate) sweep: Sweep,
-    pub(crate) allowance: Allowance,
+    pub shared: Shared,
+    pub traders: Traders,
+    pub books: Books,
+    pub treasury: Treasury,
+    pub reporting: Reporting,
+    pub sweep: Sweep,
+    pub allowance: Allowance,
     /// Room for a block's events, which stays in the cache. They are then copied to a list of just
     /// their size, since feeds keep it.
-    pub(crate) events: Vec<Event>,
-    pub(crate) scratch: Scratch,
+    pub events: Vec<Event>,
+    pub scratch: Scratch,
 }
 
 impl Rules for Venue {
@@ -300,7 +300,7 @@ impl Venue {
     }
 
     /// Gives the other parts an entry for each link, market and asset that is new.
-    pub(crate) fn grow(&mut self) {
+    pub fn grow(&mut self) {
         let Shared { links, listings, .. } = &self.shared;
         self.traders.queues.ageing.grow(links.ledgers().count());
         self.traders.totals.funding_dust.resize(listings.markets.len(), 0);
@@ -395,7 +395,7 @@ impl Venue {
     }
 
     /// Runs a trader's command that is not a trade.
-    pub(crate) fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {
+    pub fn act(&mut self, context: &mut Context, signer: &Key, action: &Action) -> Outcome {
         match action {
             &Action::Release { lien, amount } => self.custody().release(
                 context,

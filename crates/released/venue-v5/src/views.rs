@@ -21,13 +21,13 @@ const HORIZONS: [Span; 5] =
 
 /// The accounts on one page of claims, and the place where the next page begins.
 #[derive(Default)]
-pub(crate) struct Owners {
+pub struct Owners {
     pub accounts: Vec<(AccountId, Key, Vec<Holding>)>,
-    next: Option<u64>,
+    pub next: Option<u64>,
 }
 
 impl Venue {
-    pub(crate) fn view(&self, context: Context, query: &Query) -> Result<View, Refusal> {
+    pub fn view(&self, context: Context, query: &Query) -> Result<View, Refusal> {
         Ok(match query {
             Query::Account { account } => View::Account(Box::new(self.account_view(account))),
             Query::Margin { account } => {
@@ -98,7 +98,7 @@ impl Venue {
         }
     }
 
-    pub(crate) fn account_view(&self, key: &Key) -> wire::Account {
+    pub fn account_view(&self, key: &Key) -> wire::Account {
         let Some(id) = self.traders.accounts.find(key) else {
             return wire::Account { held: self.treasury.held_for(key), ..wire::Account::default() };
         };
@@ -109,7 +109,7 @@ impl Venue {
     }
 
     /// An account's view, but for the lists that may be long.
-    pub(crate) fn account_summary(&self, id: AccountId) -> wire::Account {
+    pub fn account_summary(&self, id: AccountId) -> wire::Account {
         let account = &self.traders.accounts[id];
         let (margin, withheld, holdings) = self.account(id).with_staged(|it| {
             (self.margin_view(&it), it.withheld_credit(), it.account.holdings.clone())
@@ -150,13 +150,13 @@ impl Venue {
     }
 
     /// Whether an account's view would go through more than `most` orders, claims and seizures.
-    pub(crate) fn has_more_than(&self, id: AccountId, most: usize) -> bool {
+    pub fn has_more_than(&self, id: AccountId, most: usize) -> bool {
         let account = &self.traders.accounts[id];
         let left = most.checked_sub((account.claims + account.orders().len()) as usize);
         left.is_none_or(|left| self.seizures_view(id, account).nth(left).is_some())
     }
 
-    pub(crate) fn list_claims(&self, view: &mut wire::Account, id: AccountId, account: &Account) {
+    pub fn list_claims(&self, view: &mut wire::Account, id: AccountId, account: &Account) {
         view.claims = self.claims_view(id, &account.holdings).collect();
         view.seizures = self.seizures_view(id, account).collect();
     }
@@ -169,7 +169,7 @@ impl Venue {
     }
 
     /// The accounts whose claims make a page, from the one in the place `from` on.
-    pub(crate) fn owners_from(&self, from: u64) -> Owners {
+    pub fn owners_from(&self, from: u64) -> Owners {
         let (mut owners, mut claims) = (Owners::default(), 0);
         for place in from..self.traders.accounts.len().into() {
             if claims.max((place - from) as usize) >= LIENS_PER_PAGE {
@@ -185,7 +185,7 @@ impl Venue {
         owners
     }
 
-    pub(crate) fn claim_page(&self, owners: &Owners) -> ClaimScan {
+    pub fn claim_page(&self, owners: &Owners) -> ClaimScan {
         let claims = owners.accounts.iter().flat_map(|&(id, account, ref holdings)| {
             self.claims_view(id, holdings).map(move |claim| OwnedClaim { account, claim })
         });
@@ -279,7 +279,7 @@ impl Venue {
     }
 }
 
-pub(crate) fn list_orders(view: &mut wire::Account, account: &Account) {
+pub fn list_orders(view: &mut wire::Account, account: &Account) {
     let mut open =
         Vec::from_iter(account.orders().iter().filter(|it| account.why_void(it).is_none()));
     open.sort_by_key(|order| (order.terms.market, order.arrival));
@@ -290,7 +290,7 @@ pub(crate) fn list_orders(view: &mut wire::Account, account: &Account) {
     }
 }
 
-pub(crate) fn book_view(book: &Book, depth: usize) -> View {
+pub fn book_view(book: &Book, depth: usize) -> View {
     let best = |side| book.depth.levels(side).take(depth).collect();
     View::Book(wire::Book { bids: best(Side::Buy), asks: best(Side::Sell) })
 }

@@ -14,12 +14,12 @@ use crate::state::depth::Maker;
 use crate::state::orders::limit_of;
 
 /// How many pointers lead to all that an instruction changes in its account.
-pub(crate) const SENDER_STAGES: usize = 5;
+pub const SENDER_STAGES: usize = 5;
 
 /// Must be called before the item at each `place` of so many runs. Each item is then given to `warm` once for
 /// each of its `stages`, which are at most seven, with `gap` items running between one and the next.
 #[inline(always)]
-pub(crate) fn ahead(
+pub fn ahead(
     place: usize,
     count: usize,
     stages: usize,
@@ -45,7 +45,7 @@ pub(crate) fn ahead(
 impl Shard<'_, '_> {
     /// One stage of warming an account for its `instructions`, each with the id that it would give an order.
     #[inline(always)]
-    pub(crate) fn warm_sender<'a>(
+    pub fn warm_sender<'a>(
         &self,
         stage: usize,
         id: AccountId,
@@ -113,7 +113,7 @@ impl Account {
 impl Book {
     /// Warms the queue at `price`. Each `stage` follows what the last has fetched.
     #[inline(always)]
-    pub(crate) fn warm(&self, stage: usize, side: Side, price: Price) {
+    pub fn warm(&self, stage: usize, side: Side, price: Price) {
         match stage {
             0 => self.depth.warm_side(side),
             1 => self.depth.warm_prices(side, price),
@@ -126,14 +126,14 @@ impl Book {
 impl Traders {
     /// Starts on the order after `maker`, if `wanted` would reach it.
     #[inline]
-    pub(crate) fn warm_next_maker(&self, book: &Book, maker: &Maker, wanted: Size) {
+    pub fn warm_next_maker(&self, book: &Book, maker: &Maker, wanted: Size) {
         if wanted > maker.order.size {
             book.depth.after(maker).inspect(|next| self.accounts.warm_row(next.order.account));
         }
     }
 
     #[inline]
-    pub(crate) fn warm_stake(&self, shared: &Shared, id: AccountId, market: MarketId) {
+    pub fn warm_stake(&self, shared: &Shared, id: AccountId, market: MarketId) {
         let account = &self.accounts[id];
         account.warm_standing(&shared.listings);
         account.warm_position(market);

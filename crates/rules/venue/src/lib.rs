@@ -9,8 +9,8 @@
 //! The state is in four `parts.rs`, and each rule is a method of the narrowest of the `scopes.rs` that
 //! has all it needs. `state/` lays the parts out in memory, and knows no rule.
 //!
-//! All of that knows only the newest version of the rules. `versioned/` runs blocks of earlier
-//! versions on the frozen venues, and converts their state.
+//! It knows only the newest version of the rules. The `venues` crate runs earlier ones, and converts their
+//! state through `import.rs`.
 
 mod budget;
 mod change;
@@ -19,6 +19,8 @@ mod collateral;
 mod delisting;
 mod figures;
 mod funding;
+mod import;
+mod lookups;
 mod loss;
 mod margin;
 mod math;
@@ -43,13 +45,12 @@ mod stored;
 mod sub_accounts;
 mod trading;
 mod venue;
-mod versioned;
 mod views;
 mod warm;
 
+pub use import::{AccountImport, ClaimImport};
 pub use sub_accounts::TRANSFERS_PER_HOUR;
 pub use venue::Venue;
-pub use versioned::Versioned;
 
 /// The most open orders, held ones included, in one account.
 pub const ACCOUNT_ORDERS_MAX: usize = 100_000;

@@ -131,6 +131,20 @@ impl Rules for Venue {
         self.traders.accounts.keys().collect()
     }
 
+    fn reporters(&self) -> Vec<Key> {
+        self.shared.terms.reporters.clone()
+    }
+
+    fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<ledger::Trader> {
+        let account = account.unwrap_or(signer);
+        self.family_trader(signer, account).or_else(|| self.lone_trader(signer, account))
+    }
+
+    fn warm_traders(&self, keys: &[Key]) {
+        let accounts = &self.traders.accounts;
+        accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));
+    }
+
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
         self.begin_reading(context, query)
     }
@@ -168,6 +182,11 @@ impl Rules for Venue {
 
     fn prepare(&mut self) {
         self.traders.arm_all(&self.shared);
+    }
+
+    fn drop_indexes(&mut self) {
+        self.books.drop_indexes();
+        self.treasury.repairs.all_totals().for_each(|totals| totals.drop_index());
     }
 
     fn counted_rows(&self) -> u32 {

@@ -69,7 +69,7 @@ impl Replica {
         let hooks = self.drill.hooks(&config.deployment).await?;
         let host = hooks.map_or_else(Host::real, |hooks| hooks.decorate(Host::real()));
         match config.ledger {
-            LedgerId::VENUE => serve::<venue::Versioned>(host, config, self.found).await,
+            LedgerId::VENUE => serve::<venues::Versioned>(host, config, self.found).await,
             _ => serve::<collateral::Collateral>(host, config, self.found).await,
         }
     }

@@ -42,7 +42,7 @@ impl Standby {
         let config = Config { deployment, ledger, folder: self.data, metrics: self.metrics };
         until_stopped(async {
             Err(Failure::from(match ledger {
-                LedgerId::VENUE => run::<venue::Versioned>(Host::real(), config).await,
+                LedgerId::VENUE => run::<venues::Versioned>(Host::real(), config).await,
                 _ => run::<collateral::Collateral>(Host::real(), config).await,
             }))
         })

@@ -49,7 +49,7 @@ async fn run_replica(site: &Site, process: Process, mut stop: watch::Receiver<()
     };
     let stop = async move { _ = stop.changed().await };
     let run = match ledger {
-        VENUE => tokio::spawn(replica::run::<venue::Versioned>(host, config, stop)),
+        VENUE => tokio::spawn(replica::run::<venues::Versioned>(host, config, stop)),
         _ => tokio::spawn(replica::run::<collateral::Collateral>(host, config, stop)),
     };
     run.unwrap_or_else(|error| panic!("{error}")).await.unwrap();

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Listed, Rules};
 use tidewater_backing::Verdict;
-use venue::Versioned;
+use venues::Versioned;
 use wire::stream::Selection;
 use wire::*;
 

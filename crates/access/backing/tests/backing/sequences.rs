@@ -94,9 +94,9 @@ impl Reader {
 }
 
 struct Run {
-    world: World<venue::Versioned, HOMES>,
+    world: World<venues::Versioned, HOMES>,
     file: Deployment,
-    backups: (Solo<venue::Versioned>, [Solo<Collateral>; HOMES]),
+    backups: (Solo<venues::Versioned>, [Solo<Collateral>; HOMES]),
     /// The half of each link's repair that has yet to run, and its ledger.
     pending: [Option<(LedgerId, Repair)>; HOMES],
     is_dark: [bool; HOMES],

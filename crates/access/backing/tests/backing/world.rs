@@ -142,7 +142,7 @@ impl<R: Rules> Side<R> {
     }
 }
 
-pub struct World<V = venue::Versioned, const HOMES: usize = 2> {
+pub struct World<V = venues::Versioned, const HOMES: usize = 2> {
     pub venue: Side<V>,
     pub homes: [Side<Collateral>; HOMES],
     pub mark: Price,

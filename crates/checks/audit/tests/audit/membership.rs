@@ -3,7 +3,7 @@
 use fixtures::{Solo, deployment, key, key_set, saved};
 use ledger::{Ledger, Recorder};
 use tidewater_audit::{Auditor, Check, Observation, Start, saved};
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 use crate::tape::{Tape, change};

@@ -4,7 +4,7 @@ use collateral::Collateral;
 use fixtures::{Solo, deployment, key};
 use ledger::{Export, Rules};
 use tidewater_audit::{Moment, Observation, Reading};
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 use crate::tape::Tape;

@@ -29,7 +29,7 @@ pub fn real(millionths: i128) -> f64 {
 }
 
 impl Books {
-    pub fn read(venue: &Solo<venue::Versioned>, traders: &[Key]) -> Self {
+    pub fn read(venue: &Solo<venues::Versioned>, traders: &[Key]) -> Self {
         let ask = |query| venue.ledger.query(&query).unwrap();
         let account = |account| match ask(Query::Account { account }) {
             View::Account(it) => *it,

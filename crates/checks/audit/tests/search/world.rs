@@ -20,7 +20,7 @@ pub const PACE: Span = Span::seconds(5);
 const IDLE_PACES: u64 = 4;
 
 pub struct World {
-    pub venue: Solo<venue::Versioned>,
+    pub venue: Solo<venues::Versioned>,
     pub homes: [Home; 2],
     pub traders: Vec<SecretKey>,
     /// What each of them signs for: its own account, or a sub-account.
@@ -38,7 +38,7 @@ pub struct World {
     downtime: Downtime,
     paces: u64,
     recorder: Recorder,
-    replica: Option<Follower<venue::Versioned>>,
+    replica: Option<Follower<venues::Versioned>>,
 }
 
 /// A collateral ledger and its link.

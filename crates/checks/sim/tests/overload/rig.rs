@@ -13,7 +13,7 @@ use ledger::Rules;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
-use venue::Versioned;
+use venues::Versioned;
 use wire::stream::Request;
 use wire::*;
 

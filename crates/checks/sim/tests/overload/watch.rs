@@ -8,7 +8,8 @@ use fixtures::key;
 use ledger::{CheckedBlock, Ledger, Work};
 use replica::limits::BLOCK_STEPS_MAX;
 use tokio::time::{Instant, sleep};
-use venue::{MAKERS_ASSURED, MAKERS_MAX, Versioned};
+use venue::{MAKERS_ASSURED, MAKERS_MAX};
+use venues::Versioned;
 use wire::stream::{Request, Response};
 use wire::*;
 

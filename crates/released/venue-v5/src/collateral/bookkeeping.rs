@@ -14,7 +14,7 @@ use crate::parts::Treasury;
 use crate::scopes::Custody;
 use crate::state::claims::Claimed;
 
-pub(crate) trait Bookkeeping {
+pub trait Bookkeeping {
     fn post(&mut self, asset: AssetId, entry: Entry);
 
     /// What is left under the asset's cap, outside the holders' reserves.
@@ -25,7 +25,7 @@ pub(crate) trait Bookkeeping {
 }
 
 /// A change to the totals of one asset.
-pub(crate) enum Entry {
+pub enum Entry {
     Claim {
         expiry: Height,
         old: Option<Claimed>,
@@ -67,7 +67,7 @@ pub(crate) enum Entry {
 
 /// What a shard has yet to post.
 #[derive(Default)]
-pub(crate) struct Journal(Vec<(AssetId, Entry)>);
+pub struct Journal(pub Vec<(AssetId, Entry)>);
 
 impl Journal {
     /// With room for so many locks or seizures.
@@ -147,7 +147,7 @@ impl Bookkeeping for Journal {
 
 impl Custody<'_> {
     /// Posts the journals of a phase's shards.
-    pub(super) fn post(&mut self, journals: Vec<Journal>) {
+    pub fn post(&mut self, journals: Vec<Journal>) {
         let entries = journals.into_iter().flat_map(|Journal(entries)| entries);
         entries.for_each(|(asset, entry)| self.treasury.post(asset, entry));
     }

@@ -14,13 +14,13 @@ use crate::state::account::AccountId;
 use crate::state::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Calls(Sorted<AssetId, Call>);
+pub struct Calls(pub Sorted<AssetId, Call>);
 
 /// A round of all accounts, which ends once the pool and the seizures in flight come to `wanted`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Call {
-    wanted: Amount,
-    next: AccountId,
+pub struct Call {
+    pub wanted: Amount,
+    pub next: AccountId,
 }
 
 impl Calls {
@@ -36,7 +36,7 @@ impl Calls {
 
 impl Custody<'_> {
     /// Continues the call that has got least far, so that calls for several assets take turns.
-    pub(crate) fn continue_calls(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn continue_calls(&mut self, context: &mut Context, budget: &mut Budget) {
         let first = self.treasury.calls.0.iter().min_by_key(|(_, call)| call.next);
         let Some((&asset, &(mut call))) = first else { return };
         while !budget.is_spent() {

@@ -18,12 +18,12 @@ impl Shared {
         self.links.is_unmeasured(ledger) && self.has(Change::OutagesNeedAgreement)
     }
 
-    pub(crate) fn shown_credit(&self, asset: &AssetState, amount: Amount) -> Usd {
+    pub fn shown_credit(&self, asset: &AssetState, amount: Amount) -> Usd {
         if self.withholds_credit(asset.terms.ledger) { Usd::ZERO } else { asset.credit(amount) }
     }
 
     /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
-    pub(super) fn retally(
+    pub fn retally(
         &self,
         holdings: &mut Holdings,
         place: Place,
@@ -34,11 +34,11 @@ impl Shared {
         retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
     }
 
-    pub(crate) fn may_have_expired(&self, place: Place) -> bool {
+    pub fn may_have_expired(&self, place: Place) -> bool {
         self.links.estimate(place.ledger).is_some_and(|upper| place.expiry <= upper)
     }
 
-    pub(crate) fn claim_view(&self, place: Place, amount: Amount) -> wire::Claim {
+    pub fn claim_view(&self, place: Place, amount: Amount) -> wire::Claim {
         let Place { asset, expiry, .. } = place;
         let stage = self.links.stage(place.ledger, expiry);
         let credit = match (stage, self.listings.asset(asset)) {
@@ -51,7 +51,7 @@ impl Shared {
 
 impl AccountRef<'_> {
     /// The part of its credit that reads and orders leave out.
-    pub(crate) fn withheld_credit(&self) -> Usd {
+    pub fn withheld_credit(&self) -> Usd {
         let held = self.account.holdings.iter().map(|it| (self.asset(it), it.live()));
         held.filter(|(asset, _)| self.shared.withholds_credit(asset.terms.ledger))
             .map(|(asset, live)| match asset.pricing.in_doubt() {
@@ -70,7 +70,7 @@ impl Changing<'_> {
     }
 
     /// Makes `amount` of the claim at `place`, which was `before`. The caller announces it.
-    pub(super) fn replace_claim(
+    pub fn replace_claim(
         &mut self,
         treasury: &mut impl Bookkeeping,
         place: Place,
@@ -88,7 +88,7 @@ impl Changing<'_> {
     }
 
     /// The lien at `place` must be remembered.
-    pub(super) fn add_seizures(
+    pub fn add_seizures(
         &mut self,
         treasury: &mut impl Bookkeeping,
         place: Place,
@@ -104,7 +104,7 @@ impl Changing<'_> {
     }
 
     /// Forgets unconfirmed seizures on the lien at `place`.
-    pub(super) fn remove_seizures(
+    pub fn remove_seizures(
         &mut self,
         treasury: &mut impl Bookkeeping,
         place: Place,
@@ -123,7 +123,7 @@ impl Changing<'_> {
     }
 
     /// Takes `amount` off a claim, and tells its owner why.
-    pub(crate) fn cut_claim(
+    pub fn cut_claim(
         &mut self,
         context: &mut Context,
         treasury: &mut impl Bookkeeping,

@@ -18,7 +18,7 @@ use crate::state::held::Held;
 use crate::state::listings::AssetState;
 
 /// What applying a statement would do.
-pub(super) struct Comparison {
+pub struct Comparison {
     /// Whether nothing was lost, so that all that was in flight can simply be sent again.
     pub agreed: bool,
     pub in_flight: Vec<Seizure>,
@@ -43,14 +43,14 @@ pub(super) struct Comparison {
 
 /// What a claim loses, in amount and in life.
 #[derive(Clone, Copy)]
-pub(super) struct Cut {
+pub struct Cut {
     pub place: Place,
     pub amount: Amount,
     pub expiry: Height,
 }
 
 impl Custody<'_> {
-    pub(super) fn compare(&self, peer: &Peer, stated: &Stated, height: Height) -> Comparison {
+    pub fn compare(&self, peer: &Peer, stated: &Stated, height: Height) -> Comparison {
         let ledger = peer.ledger;
         let mut comparison = Comparison {
             agreed: true,
@@ -149,7 +149,7 @@ impl Custody<'_> {
     }
 
     /// A claim with its seizures in flight.
-    pub(super) fn counted_on(&self, place: Place) -> Amount {
+    pub fn counted_on(&self, place: Place) -> Amount {
         self.traders.claims.amount(&place)
             + self.traders.claims.seizures_on(place).map(|it| it.amount).sum()
     }
@@ -345,14 +345,14 @@ impl Custody<'_> {
 
 impl Shared {
     /// The last accepted price, unless it is suspect or only a backup's.
-    pub(super) fn repair_price(&self, asset: &AssetState) -> Option<Price> {
+    pub fn repair_price(&self, asset: &AssetState) -> Option<Price> {
         let pricing = &asset.pricing;
         let is_sure =
             !pricing.is_suspect() && !self.unreported_since_restore.contains(&asset.terms.id);
         pricing.known_price().and(is_sure.then_some(pricing.accepted()))
     }
 
-    pub(crate) fn repair_prices(&self) -> Vec<AssetPrice> {
+    pub fn repair_prices(&self) -> Vec<AssetPrice> {
         let priced = |it: &AssetState| {
             Some(AssetPrice { asset: it.terms.id, price: self.repair_price(it)? })
         };
@@ -371,7 +371,7 @@ impl Shared {
     }
 
     /// A pause may keep it out of force. Version 4 took it only if it was the lower.
-    pub(super) fn accepted_price(&self, asset: &AssetState) -> Price {
+    pub fn accepted_price(&self, asset: &AssetState) -> Price {
         match self.has(Change::RepairKeepsValues) {
             true => asset.pricing.accepted(),
             false => asset.pricing.accepted_low(),

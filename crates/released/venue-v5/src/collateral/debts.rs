@@ -9,7 +9,7 @@ use crate::math::amount_ceil;
 use crate::scopes::Custody;
 
 impl Custody<'_> {
-    pub(crate) fn pay_debt(
+    pub fn pay_debt(
         &mut self,
         context: &mut Context,
         owner: &Key,

@@ -46,23 +46,23 @@ impl Shared {
     }
 
     /// The lowest and the highest price that a last seizure allows for.
-    pub(crate) fn expected_range(&self, pricing: &Pricing) -> [Price; 2] {
+    pub fn expected_range(&self, pricing: &Pricing) -> [Price; 2] {
         match pricing.is_missing() && self.has(Change::LossesAwaitPrices) {
             true => pricing.expected_range(self.now, &self.terms),
             false => [pricing.reported_low(), pricing.reported()],
         }
     }
 
-    pub(crate) fn expected_low(&self, pricing: &Pricing) -> Price {
+    pub fn expected_low(&self, pricing: &Pricing) -> Price {
         self.expected_range(pricing)[0]
     }
 
-    pub(super) fn expects_a_fall(&self, asset: &AssetState) -> bool {
+    pub fn expects_a_fall(&self, asset: &AssetState) -> bool {
         self.expected_low(&asset.pricing) < asset.pricing.price
     }
 
     /// The price that added units have toward solvency. There is none unless it is being reported.
-    pub(crate) fn price_of_added_units(&self, asset: &AssetState) -> Option<Price> {
+    pub fn price_of_added_units(&self, asset: &AssetState) -> Option<Price> {
         let pricing = &asset.pricing;
         (pricing.was_heard_within(self.terms.price_age_max, self.now))
             .then(|| pricing.reported_low().min(pricing.accepted_low()))
@@ -72,25 +72,25 @@ impl Shared {
 impl AccountRef<'_> {
     /// What it held of `asset` before a lock that no report has vouched for, if there was one.
     #[inline]
-    pub(crate) fn before_fall(&self, asset: &AssetState) -> Option<Amount> {
+    pub fn before_fall(&self, asset: &AssetState) -> Option<Amount> {
         self.claims.rare().before_falls.units(asset.terms.id, &self.account.key)
     }
 
     /// How many of its `units` keep the old price.
     #[inline]
-    pub(crate) fn held_before_fall(&self, asset: &AssetState, units: Amount) -> Amount {
+    pub fn held_before_fall(&self, asset: &AssetState, units: Amount) -> Amount {
         if asset.pricing.in_doubt() { self.vouched_for(asset, units) } else { units }
     }
 
     /// How many of its `units` were locked at a price that the reporters have stood behind.
     #[inline]
-    pub(crate) fn vouched_for(&self, asset: &AssetState, units: Amount) -> Amount {
+    pub fn vouched_for(&self, asset: &AssetState, units: Amount) -> Amount {
         self.before_fall(asset).map_or(units, |before| units.min(before))
     }
 
     /// The part of its `live` claims that it added after a fall, and the credit that this lacks at the
     /// reported price.
-    pub(crate) fn added_after_fall(&self, asset: &AssetState, live: Amount) -> (Amount, Usd) {
+    pub fn added_after_fall(&self, asset: &AssetState, live: Amount) -> (Amount, Usd) {
         let added = live - self.held_before_fall(asset, live);
         let credit = worth_floor(added, asset.pricing.reported_low(), asset.haircut());
         (added, asset.credit(added) - credit)
@@ -98,7 +98,7 @@ impl AccountRef<'_> {
 
     /// The units of a holding that count as added, or will if a doubt begins before the next report.
     #[inline]
-    pub(crate) fn added_units(&self, holding: &Holding) -> Amount {
+    pub fn added_units(&self, holding: &Holding) -> Amount {
         let claimed = holding.live() + holding.lapsed();
         claimed - self.vouched_for(self.asset(holding), claimed)
     }
@@ -108,7 +108,7 @@ impl AccountRef<'_> {
     /// Together, added units pay only what no others could. Beyond what they are worth at their last
     /// reported price, those of one asset pay nothing that those of another could. Units with a
     /// current report go first. Otherwise worthless units could pay a debt, and set sound ones free.
-    pub(super) fn left_for_added_units(&self, asset: AssetId) -> Usd {
+    pub fn left_for_added_units(&self, asset: AssetId) -> Usd {
         if !self.shared.listings[asset].pricing.in_doubt() {
             return self.last_standing().left_for_unreported_units();
         }
@@ -133,7 +133,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether an account has added units that lack a price only because the venue was interrupted.
-    pub(crate) fn awaits_price_of_added_units(&self) -> bool {
+    pub fn awaits_price_of_added_units(&self) -> bool {
         let is_awaited = |holding: &Holding| {
             let asset = self.asset(holding);
             self.shared.awaited_prices.contains(Priced::Asset { asset: holding.asset })
@@ -146,7 +146,7 @@ impl AccountRef<'_> {
 
 impl AccountMut<'_> {
     /// Must be called before new units are added at `place`. A repair has `moved` more there.
-    pub(super) fn note_lock_after_fall(&mut self, place: Place, moved: Amount) {
+    pub fn note_lock_after_fall(&mut self, place: Place, moved: Amount) {
         let (now, pricing) = (self.shared.now, &self.shared.listings[place.asset].pricing);
         let is_overdue = !pricing.was_heard_within(self.shared.overdue_after(), now);
         if pricing.in_doubt() || is_overdue || self.shared.hides_a_fall(pricing) {
@@ -164,7 +164,7 @@ impl Venue {
     /// Runs `update` on the prices, and keeps the search for breaches in step with each fall. A price
     /// that is not in doubt vouches for the locks from before its successor was overdue. So one late
     /// report, which only makes an old majority a little newer, vouches for no later lock.
-    pub(crate) fn follow_falls(&mut self, update: impl FnOnce(&mut Self)) {
+    pub fn follow_falls(&mut self, update: impl FnOnce(&mut Self)) {
         let sure_since = |it: &AssetState| it.pricing.heard().filter(|_| !it.pricing.in_doubt());
         let noted = self
             .shared

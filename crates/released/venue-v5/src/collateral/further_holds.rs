@@ -17,7 +17,7 @@ use crate::state::provisional::Sale;
 
 impl AccountRef<'_> {
     /// The next seizure of further units to hold, if one is due.
-    pub(crate) fn plan_further_hold(&self) -> Option<Plan> {
+    pub fn plan_further_hold(&self) -> Option<Plan> {
         self.provisional_sales()
             .find_map(|(asset, sale)| self.further_hold(self.account.holding(asset)?, sale))
     }
@@ -55,7 +55,7 @@ impl AccountRef<'_> {
 
 impl Changing<'_> {
     /// Gives a further hold its record, and revises the others, which have all reached the pool.
-    pub(super) fn record_further_hold(&mut self, treasury: &mut impl Bookkeeping, hold: Seizure) {
+    pub fn record_further_hold(&mut self, treasury: &mut impl Bookkeeping, hold: Seizure) {
         let (Seizure { id, asset, amount, .. }, account) = (hold, self.account.key);
         let records = Vec::from_iter(self.claims.rare().provisional.records(account, asset));
         let (paid, raised) = Default::default();
@@ -66,7 +66,7 @@ impl Changing<'_> {
     }
 
     /// The records from before a `late` hold, if they hold units and have all reached the pool.
-    pub(super) fn pooled_before(&self, late: &HeldSeizure) -> Option<Vec<HeldSeizure>> {
+    pub fn pooled_before(&self, late: &HeldSeizure) -> Option<Vec<HeldSeizure>> {
         let records = self.claims.rare().provisional.records(late.account, late.asset);
         let records = Vec::from_iter(records.take_while(|it| it.id < late.id));
         let mut unconfirmed = self.read().claims.seizures_of(self.id, late.asset, ..);
@@ -76,7 +76,7 @@ impl Changing<'_> {
     }
 
     /// Shares what pooled `records` and `last` have paid. Revises those, and returns `last` with its share.
-    pub(super) fn share_out(
+    pub fn share_out(
         &mut self,
         treasury: &mut impl Bookkeeping,
         records: Vec<HeldSeizure>,

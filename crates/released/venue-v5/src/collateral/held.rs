@@ -40,7 +40,7 @@ impl AccountRef<'_> {
     ///
     /// If the owner's claims in the asset are too small at the reported price, each pays its share of
     /// `owed`. Otherwise a small lien could pay it all at the old price, and set a large one free.
-    pub(super) fn seizure_during_fall(&self, place: Place, value: Usd, owed: Usd) -> (Usd, Amount) {
+    pub fn seizure_during_fall(&self, place: Place, value: Usd, owed: Usd) -> (Usd, Amount) {
         let (asset, claimed) = (&self.shared.listings[place.asset], self.claims.amount(&place));
         let holding = self.account.holding(place.asset);
         let all = holding.map_or(claimed, |it| it.live() + it.lapsed());
@@ -56,24 +56,24 @@ impl AccountRef<'_> {
     }
 
     /// Its provisional seizures, by asset.
-    pub(crate) fn provisional_sales(&self) -> impl Iterator<Item = (AssetId, Sale)> {
+    pub fn provisional_sales(&self) -> impl Iterator<Item = (AssetId, Sale)> {
         let own = || self.claims.rare().provisional.of(self.account.key);
         self.may_have_provisional_cash().then(own).into_iter().flatten()
     }
 
     #[inline]
-    pub(crate) fn may_have_provisional_cash(&self) -> bool {
+    pub fn may_have_provisional_cash(&self) -> bool {
         !self.claims.rare().provisional.is_empty() && self.shared.has(Change::UnsureCashIsHeld)
     }
 
     /// Its provisional cash, less what the caller has `deducted` for each holding's unconfirmed seizures.
     #[cold]
-    pub(crate) fn provisional_cash_beyond(&self, deducted: impl Fn(&Holding) -> Usd) -> Usd {
+    pub fn provisional_cash_beyond(&self, deducted: impl Fn(&Holding) -> Usd) -> Usd {
         self.provisional_sales().map(|(asset, it)| self.raised_beyond(asset, it, &deducted)).sum()
     }
 
     /// The same for one asset.
-    pub(crate) fn raised_beyond(
+    pub fn raised_beyond(
         &self,
         asset: AssetId,
         sale: Sale,
@@ -109,7 +109,7 @@ impl AccountRef<'_> {
 impl Changing<'_> {
     /// Records those of a plan's `seizures` that wait for a price. One that is followed by held units
     /// shares their record.
-    pub(super) fn await_prices(
+    pub fn await_prices(
         &mut self,
         treasury: &mut impl Bookkeeping,
         seizures: &[(Place, Seizure)],
@@ -131,7 +131,7 @@ impl Changing<'_> {
 
     /// Takes a late seizure out of its record, and keeps the other's part if two shared that.
     /// What a late hold was to cover passes to the owner's held units in the pool, if it has any.
-    pub(super) fn stop_awaiting_price(&mut self, treasury: &mut impl Bookkeeping, late: SeizureId) {
+    pub fn stop_awaiting_price(&mut self, treasury: &mut impl Bookkeeping, late: SeizureId) {
         let [own, next] =
             [0, 1].map(|it| self.claims.rare().provisional.get(SeizureId(late.0 + it)));
         if own.is_some() {
@@ -161,7 +161,7 @@ impl Changing<'_> {
 }
 
 impl Custody<'_> {
-    pub(crate) fn settle_held_units(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn settle_held_units(&mut self, context: &mut Context, budget: &mut Budget) {
         while let Some(held) = self.treasury.next_to_settle(self.shared)
             && budget.step()
         {
@@ -172,7 +172,7 @@ impl Custody<'_> {
 
     /// A restored venue is paused, and may have forgotten that it sent held units back. Settling them
     /// before a statement is compared lets the repair treat each return as any other payout.
-    pub(super) fn settle_held_units_on(&mut self, context: &mut Context, ledger: LedgerId) {
+    pub fn settle_held_units_on(&mut self, context: &mut Context, ledger: LedgerId) {
         let assets = self.shared.listings.assets.iter();
         let assets = assets.filter(|it| it.terms.ledger == ledger && !it.has_fallen());
         let assets = assets.filter(|it| {
@@ -235,7 +235,7 @@ impl Treasury {
     }
 
     /// What settling an asset's seizures at the price in force would give the fund.
-    pub(crate) fn owed_by_held(&self, shared: &Shared, asset: AssetId) -> Owed {
+    pub fn owed_by_held(&self, shared: &Shared, asset: AssetId) -> Owed {
         match shared.has(Change::WriteDownsCountHeldUnits) {
             true => self[asset].held.owed_at(shared.listings[asset].sale_terms()),
             false => Owed::default(),
@@ -244,30 +244,30 @@ impl Treasury {
 
     /// The units that count toward the fund's value: its own, and the held ones that the price in
     /// force requires.
-    pub(crate) fn counted_units(&self, shared: &Shared, asset: AssetId) -> Amount {
+    pub fn counted_units(&self, shared: &Shared, asset: AssetId) -> Amount {
         self[asset].own_units() + self.owed_by_held(shared, asset).kept
     }
 
     /// While this is so, the fund's value is about to change.
-    pub(crate) fn has_held_units_to_settle(&self, shared: &Shared) -> bool {
+    pub fn has_held_units_to_settle(&self, shared: &Shared) -> bool {
         self.next_to_settle(shared).is_some()
     }
 
-    pub(crate) fn index_provisional(&self) -> Provisional {
+    pub fn index_provisional(&self) -> Provisional {
         let mut index = Provisional::default();
         let records = self.assets.iter().flat_map(|it| it.held.after(None, usize::MAX));
         records.for_each(|it| index.insert(it));
         index
     }
 
-    pub(crate) fn held_for(&self, owner: &Key) -> Vec<HeldUnits> {
+    pub fn held_for(&self, owner: &Key) -> Vec<HeldUnits> {
         (self.assets.iter().zip(0..))
             .map(|(it, id)| HeldUnits { asset: AssetId(id), amount: it.held.for_owner(owner) })
             .filter(|it| it.amount > Amount::ZERO)
             .collect()
     }
 
-    pub(crate) fn held_seizures_after(&self, after: Option<SeizureId>) -> Vec<HeldSeizure> {
+    pub fn held_seizures_after(&self, after: Option<SeizureId>) -> Vec<HeldSeizure> {
         let mut page =
             Vec::from_iter(self.assets.iter().flat_map(|it| it.held.after(after, PAGE_MAX)));
         page.sort_unstable_by_key(|it| it.id);

@@ -16,7 +16,7 @@ use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN};
 
 /// What a lien holds beyond its claim.
 #[derive(Clone, Copy)]
-pub(super) struct Addition {
+pub struct Addition {
     pub added: Amount,
     /// How much of that a repair has moved from where the venue was counting it. It is kept whatever
     /// the supply cap, and however little it is worth.
@@ -25,17 +25,17 @@ pub(super) struct Addition {
 
 /// A lock that an honest ledger could have sent, and whose owner has an account.
 #[derive(Clone, Copy)]
-pub(super) struct Lock {
+pub struct Lock {
     /// Its expiry is the message's.
     pub place: Place,
     /// The expiry that the lien is remembered with, if it is.
-    known: Option<Height>,
+    pub known: Option<Height>,
     pub addition: Addition,
 }
 
 impl Custody<'_> {
     /// Applies a message that is no part of a repair. A request for a release runs later in the block.
-    pub(super) fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
+    pub fn receive(&mut self, context: &mut Context, source: LedgerId, message: &Message) {
         match *message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == source => {
                 let addition = Addition { added, moved: Amount::ZERO };
@@ -49,7 +49,7 @@ impl Custody<'_> {
         }
     }
 
-    pub(super) fn lock(
+    pub fn lock(
         &mut self,
         context: &mut Context,
         lien: LienId,
@@ -64,7 +64,7 @@ impl Custody<'_> {
     }
 
     /// Opens an account for the owner, unless it has one or the lock is to be ignored.
-    pub(super) fn check_lock(
+    pub fn check_lock(
         &mut self,
         lien: LienId,
         owner: Key,
@@ -95,7 +95,7 @@ impl Custody<'_> {
 }
 
 impl Changing<'_> {
-    pub(super) fn lock(
+    pub fn lock(
         &mut self,
         context: &mut Context,
         treasury: &mut impl Bookkeeping,
@@ -184,7 +184,7 @@ impl Changing<'_> {
     }
 
     /// Moves a lien's claim and seizures to `expiry`, and returns their place.
-    pub(super) fn move_claim(
+    pub fn move_claim(
         &mut self,
         treasury: &mut impl Bookkeeping,
         old: Place,

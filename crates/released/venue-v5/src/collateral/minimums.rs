@@ -11,7 +11,7 @@ const MINIMUM_WORTH_MAX: Usd = Usd::whole(1);
 
 impl Treasury {
     /// Minimums are powers of ten and only fall, so an asset needs three messages at most.
-    pub(crate) fn lower_minimums(&mut self, context: &mut Context, shared: &Shared) {
+    pub fn lower_minimums(&mut self, context: &mut Context, shared: &Shared) {
         for (listed, AssetTotals { supply, .. }) in
             shared.listings.assets.iter().zip(&mut self.assets)
         {
@@ -26,7 +26,7 @@ impl Treasury {
     }
 
     /// A freeze or a restore may have lost what was sent to `ledger`.
-    pub(super) fn forget_minimums(&mut self, shared: &Shared, ledger: LedgerId) {
+    pub fn forget_minimums(&mut self, shared: &Shared, ledger: LedgerId) {
         let assets = shared.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
         assets.for_each(|listed| self[listed.terms.id].supply.minimum_sent = None);
     }

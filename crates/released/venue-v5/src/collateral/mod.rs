@@ -4,23 +4,23 @@
 //! a `comparison`, and `restate` applies it. `falls` values what is locked at a price in doubt,
 //! and `held` seizes at such a price. `sealing` keeps new losses off the claims that have lapsed.
 
-pub(crate) mod bookkeeping;
-pub(crate) mod calls;
-mod claims;
-mod comparison;
-mod debts;
-mod falls;
-mod further_holds;
-mod held;
-pub(crate) mod inbox;
-mod minimums;
-pub(crate) mod payout;
-mod receiving;
-pub(crate) mod release;
-pub(crate) mod requests;
-mod restate;
-mod sealing;
-pub(crate) mod seizure;
-pub(crate) mod stages;
-pub(crate) mod statement;
-pub(crate) mod supply;
+pub mod bookkeeping;
+pub mod calls;
+pub mod claims;
+pub mod comparison;
+pub mod debts;
+pub mod falls;
+pub mod further_holds;
+pub mod held;
+pub mod inbox;
+pub mod minimums;
+pub mod payout;
+pub mod receiving;
+pub mod release;
+pub mod requests;
+pub mod restate;
+pub mod sealing;
+pub mod seizure;
+pub mod stages;
+pub mod statement;
+pub mod supply;

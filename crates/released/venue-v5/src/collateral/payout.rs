@@ -17,7 +17,7 @@ use crate::scopes::{AccountMut, Custody};
 use crate::state::account::{AccountId, FUND};
 
 impl Treasury {
-    pub(crate) fn refill_outflows(
+    pub fn refill_outflows(
         &mut self,
         context: &mut Context,
         shared: &Shared,
@@ -35,7 +35,7 @@ impl Treasury {
 }
 
 impl Custody<'_> {
-    pub(crate) fn pay_out(
+    pub fn pay_out(
         &mut self,
         context: &mut Context,
         owner: &Key,
@@ -77,7 +77,7 @@ impl Custody<'_> {
     }
 
     /// The operators' draw on the fund, which may not make its value negative.
-    pub(crate) fn plan_draw(
+    pub fn plan_draw(
         &mut self,
         context: &Context,
         asset: AssetId,
@@ -144,7 +144,7 @@ impl Custody<'_> {
     }
 
     /// Refuses while work that is queued could yet show a deficit.
-    pub(crate) fn require_losses_known(&self, fund: &Reckoned) -> Result<(), Refusal> {
+    pub fn require_losses_known(&self, fund: &Reckoned) -> Result<(), Refusal> {
         let is_behind = self.awaiting_write_off() + self.promised_repayment() > fund.drawable()
             || self.treasury.has_held_units_to_settle(self.shared);
         if is_behind { Err(Refusal::Backlogged) } else { Ok(()) }
@@ -174,7 +174,7 @@ impl Custody<'_> {
         Ok(Payout { id, to, asset, amount, value: listed.worth(amount), cut: Usd::ZERO })
     }
 
-    pub(crate) fn issue_payout(
+    pub fn issue_payout(
         &mut self,
         context: &mut Context,
         from: AccountId,
@@ -190,7 +190,7 @@ impl Custody<'_> {
     }
 
     /// Takes a payout's units from the pool, and its value from an account's cash.
-    pub(super) fn send_payout(&mut self, context: &mut Context, from: AccountId, payout: Payout) {
+    pub fn send_payout(&mut self, context: &mut Context, from: AccountId, payout: Payout) {
         let Payout { id, to, asset, amount, value, cut } = payout;
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         totals.pool -= amount;
@@ -223,7 +223,7 @@ fn require_sub_accounts_on(context: &Context, ledger: LedgerId) -> Result<(), Re
 
 impl AccountMut<'_> {
     /// Must come before its owner takes cash out.
-    pub(crate) fn prepare_to_withdraw(&mut self, context: &mut Context) {
+    pub fn prepare_to_withdraw(&mut self, context: &mut Context) {
         for position in Vec::from_iter(self.account.positions().nets()) {
             self.pay_funding(context, position.market);
         }
@@ -232,7 +232,7 @@ impl AccountMut<'_> {
 }
 
 impl Staged<'_> {
-    pub(crate) fn check_withdrawal(&self, treasury: &Treasury, value: Usd) -> Result<(), Refusal> {
+    pub fn check_withdrawal(&self, treasury: &Treasury, value: Usd) -> Result<(), Refusal> {
         let standing = self.last_standing();
         let (cash, engaged) =
             (standing.exposure.net_cash(self.account.cash), self.account.is_engaged());

@@ -21,16 +21,16 @@ use crate::state::claims::Place;
 
 /// A message whose account has been found.
 #[derive(Clone, Copy)]
-enum Routed {
+pub enum Routed {
     Lock(Lock),
     Result { place: Place, seizure: SeizureId, executed: bool },
 }
 
 #[derive(Default)]
-struct Batch {
-    messages: Vec<Routed>,
+pub struct Batch {
+    pub messages: Vec<Routed>,
     /// The liens that they name, and whether each is locked.
-    liens: HashMap<LienId, bool>,
+    pub liens: HashMap<LienId, bool>,
 }
 
 impl ForAccount for Routed {
@@ -46,7 +46,7 @@ impl ForAccount for Routed {
 
 impl Venue {
     /// Applies the block's proven messages, but for requests for releases.
-    pub(crate) fn receive_all(&mut self, context: &mut Context, inbox: &[(LedgerId, Message)]) {
+    pub fn receive_all(&mut self, context: &mut Context, inbox: &[(LedgerId, Message)]) {
         let mut batch = Batch::default();
         batch.messages.reserve(inbox.len());
         batch.liens.reserve(inbox.len().min(LIENS_RESERVED_MAX));

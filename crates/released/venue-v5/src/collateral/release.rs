@@ -24,7 +24,7 @@ const SEIZURES_MAX: u32 = 64;
 
 /// What an owner asks for.
 #[derive(Clone, Copy)]
-pub(crate) struct Release {
+pub struct Release {
     pub lien: LienId,
     pub amount: Wanted,
     /// The most that may be seized first.
@@ -33,7 +33,7 @@ pub(crate) struct Release {
 
 /// How much a release is for. Version 3 stores the first two in the same way.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Wanted {
+pub enum Wanted {
     /// All that can be spared.
     Spare,
     Exactly(Amount),
@@ -59,7 +59,7 @@ impl Wanted {
 }
 
 impl Custody<'_> {
-    pub(crate) fn release(
+    pub fn release(
         &mut self,
         context: &mut Context,
         owner: &Key,
@@ -109,7 +109,7 @@ impl Custody<'_> {
     }
 
     /// The claim that `owner` is asking about, if its link can take a message.
-    pub(super) fn owned_claim(
+    pub fn owned_claim(
         &self,
         context: &Context,
         owner: &Key,
@@ -204,7 +204,7 @@ impl AccountRef<'_> {
     }
 
     /// What a release or a payout must leave covered.
-    pub(super) fn withdrawal_margin(&self, exposure: &Exposure) -> Usd {
+    pub fn withdrawal_margin(&self, exposure: &Exposure) -> Usd {
         let share = share_ceil(exposure.notional, self.shared.terms.withdrawal_margin);
         exposure
             .required()
@@ -234,7 +234,7 @@ impl AccountRef<'_> {
 impl Shared {
     /// Cuts `amount` so that what is left of `claimed` is nothing, or enough to be worth keeping.
     /// Asking for a part that is worth less than that is refused.
-    pub(super) fn without_dust(
+    pub fn without_dust(
         &self,
         place: Place,
         wanted: Option<Amount>,
@@ -258,7 +258,7 @@ fn check_limit(owed: Usd, seize_max: Option<Usd>) -> Result<(), Refusal> {
     passed.map_or(Ok(()), |limit| Err(Refusal::SeizureTooLarge { owed, limit }))
 }
 
-pub(super) fn check_backlog(context: &Context, ledger: LedgerId) -> Result<(), Refusal> {
+pub fn check_backlog(context: &Context, ledger: LedgerId) -> Result<(), Refusal> {
     context.require_open(ledger)?;
     let backlogged = context.peer(ledger).is_some_and(|peer| peer.backlogged);
     if backlogged { Err(Refusal::Backlogged) } else { Ok(()) }

@@ -19,17 +19,17 @@ const WAITING_MAX: usize = 10_000;
 const RESUMED_MAX: usize = 256;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct HomeRelease {
-    owner: Key,
-    lien: LienId,
-    amount: Wanted,
-    seize_max: Option<Usd>,
-    kind: Kind,
+pub struct HomeRelease {
+    pub owner: Key,
+    pub lien: LienId,
+    pub amount: Wanted,
+    pub seize_max: Option<Usd>,
+    pub kind: Kind,
 }
 
 /// With its deadline, if it has one. Version 3 stores the first two in the same way.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-enum Kind {
+pub enum Kind {
     Untimed,
     Timed(Height),
     Move(Height),
@@ -37,7 +37,7 @@ enum Kind {
 
 /// Those that wait, by their turn.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HomeReleases(Sorted<u64, HomeRelease>);
+pub struct HomeReleases(pub Sorted<u64, HomeRelease>);
 
 impl HomeReleases {
     fn push(&mut self, release: HomeRelease) {
@@ -76,10 +76,10 @@ impl HomeReleases {
 }
 
 /// What the last messages of a block have added to each lien.
-struct TopUps {
-    added: HashMap<LienId, i128>,
+pub struct TopUps {
+    pub added: HashMap<LienId, i128>,
     /// What the whole block has sent back. The earliest lock gets the room, so this is of the latest.
-    returned: HashMap<LienId, i128>,
+    pub returned: HashMap<LienId, i128>,
 }
 
 impl TopUps {
@@ -110,7 +110,7 @@ impl TopUps {
 }
 
 impl Custody<'_> {
-    pub(crate) fn run_home_releases(
+    pub fn run_home_releases(
         &mut self,
         context: &mut Context,
         inbox: &[(LedgerId, Message)],
@@ -224,7 +224,7 @@ impl Custody<'_> {
 }
 
 impl Treasury {
-    pub(crate) fn has_home_releases_due(&self, shared: &Shared, traders: &Traders) -> bool {
+    pub fn has_home_releases_due(&self, shared: &Shared, traders: &Traders) -> bool {
         self.home_releases
             .iter()
             .next()

@@ -16,7 +16,7 @@ use crate::Venue;
 use crate::scopes::Custody;
 
 impl Venue {
-    pub(super) fn end_statement(
+    pub fn end_statement(
         &mut self,
         context: &mut Context,
         ledger: LedgerId,
@@ -179,7 +179,7 @@ impl Custody<'_> {
     }
 
     /// Liens that are claimed already go first, in case not all fit under a cap.
-    pub(super) fn in_order_of_admission<'a>(
+    pub fn in_order_of_admission<'a>(
         &self,
         ledger: LedgerId,
         stated: &'a Stated,

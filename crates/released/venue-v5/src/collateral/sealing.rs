@@ -24,7 +24,7 @@ const LANDING: Span = Span::seconds(10);
 impl Shared {
     /// Whether a ledger is retired and still answers. Its bound says that any lien may have expired,
     /// but a claim that is not sealed has lapsed only now, and so a seizure will reach it.
-    pub(crate) fn is_retiring(&self, ledger: LedgerId) -> bool {
+    pub fn is_retiring(&self, ledger: LedgerId) -> bool {
         self.links.bound(ledger).is_retired()
             && !self.links[ledger].is_dark()
             && self.has(Change::RetiredUnitsPayFirst)
@@ -32,19 +32,19 @@ impl Shared {
 }
 
 impl AccountRef<'_> {
-    pub(crate) fn is_sealed(&self, place: Place) -> bool {
+    pub fn is_sealed(&self, place: Place) -> bool {
         self.account.holding(place.asset).is_some_and(|it| place.expiry < it.sealed_below())
     }
 
     /// Whether the claim at `place` is sealed, and so near its expiry that a seizure may land late.
-    pub(crate) fn is_about_to_go_home(&self, place: Place) -> bool {
+    pub fn is_about_to_go_home(&self, place: Place) -> bool {
         let links = &self.shared.links;
         let landing = links.protocol.heights_ceil(LANDING).min(links.protocol.window() / 3);
         self.is_sealed(place)
             && links.estimate(place.ledger).is_some_and(|it| place.expiry <= it.plus(landing))
     }
 
-    pub(crate) fn sealed_claims(&self, holding: &Holding) -> Amount {
+    pub fn sealed_claims(&self, holding: &Holding) -> Amount {
         match holding.sealed_below() {
             Height(0) => Amount::ZERO,
             below => self.claims.tally(self.id, holding.asset, Height(0)..below).0.claimed,
@@ -54,7 +54,7 @@ impl AccountRef<'_> {
     /// The unconfirmed cash of `holding` on which no loss may rest: what came from sealed claims, and
     /// from liens that may have expired. Those still count while such a lien is excused or has its turn,
     /// or its ledger is retiring.
-    pub(crate) fn unreliable_cash(&self, holding: &Holding) -> Usd {
+    pub fn unreliable_cash(&self, holding: &Holding) -> Usd {
         let has_turn = holding[Phase::Overdue].claimed > self.sealed_claims(holding);
         let is_retiring = self.shared.is_retiring(self.asset(holding).terms.ledger);
         match has_turn || is_retiring || self.link(holding).excuses == Excuse::All {
@@ -64,20 +64,20 @@ impl AccountRef<'_> {
     }
 
     /// Whether an unconfirmed seizure at `place` was made from a sealed claim.
-    pub(super) fn was_sealed_for(&self, place: Place, seizure: &Seizure) -> bool {
+    pub fn was_sealed_for(&self, place: Place, seizure: &Seizure) -> bool {
         let seal = self.account.holding(place.asset).and_then(Holding::seal);
         seal.is_some_and(|it| it.has(place.expiry, seizure.id))
     }
 
     /// Whether `holding` has lapsed claims that are neither sealed nor excused.
-    pub(crate) fn awaits_seal(&self, holding: &Holding) -> bool {
+    pub fn awaits_seal(&self, holding: &Holding) -> bool {
         self.link(holding).excuses == Excuse::Nothing
             && holding.lapsed() > self.sealed_claims(holding)
     }
 
     /// Whether a lien that is now proven to expire at `place`, and was `known` to expire at some
     /// height, comes too late to be relied on. One that outlives an unsealed claim shares its turn.
-    pub(super) fn arrives_sealed(&self, place: Place, known: Option<Height>) -> bool {
+    pub fn arrives_sealed(&self, place: Place, known: Option<Height>) -> bool {
         let links = &self.shared.links;
         if links.stage(place.ledger, place.expiry) != Stage::Lapsed
             || !self.shared.has(Change::SealedClaims)
@@ -94,7 +94,7 @@ impl AccountRef<'_> {
 
 impl AccountMut<'_> {
     /// Seals the lapsed claims that no grace excuses. The account must be staged.
-    pub(crate) fn seal_lapsed(&mut self) {
+    pub fn seal_lapsed(&mut self) {
         for index in 0..self.account.holdings.len() {
             if self.read().awaits_seal(&self.account.holdings[index]) {
                 let holding = &mut self.account.holdings[index];
@@ -106,18 +106,18 @@ impl AccountMut<'_> {
     }
 
     /// Seals the lapsed claim at `place`, and any before it.
-    pub(super) fn seal_through(&mut self, place: Place) {
+    pub fn seal_through(&mut self, place: Place) {
         self.with_seal(place, |seal, _| seal.below = seal.below.max(place.expiry.plus(1)));
     }
 
     /// Notes that an unconfirmed seizure was made from a sealed claim, unless its lien has been renewed.
-    pub(super) fn note_sealed_seizure(&mut self, place: Place, seizure: &Seizure) {
+    pub fn note_sealed_seizure(&mut self, place: Place, seizure: &Seizure) {
         if self.shared.links.stage(place.ledger, place.expiry) == Stage::Lapsed {
             self.with_seal(place, |seal, is_overdue| seal.add(place.expiry, seizure, is_overdue));
         }
     }
 
-    pub(super) fn forget_sealed_seizure(&mut self, place: Place, seizure: &Seizure) {
+    pub fn forget_sealed_seizure(&mut self, place: Place, seizure: &Seizure) {
         self.with_seal(place, |seal, is_overdue| seal.remove(place.expiry, seizure.id, is_overdue));
     }
 

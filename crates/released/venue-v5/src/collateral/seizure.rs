@@ -36,15 +36,15 @@ const UNCONFIRMED_MAX: usize = 16;
 const ISSUE_STEPS: usize = 3;
 
 /// Seizures from one account that are worked out. They get their ids as they are issued.
-pub(crate) struct Plan {
+pub struct Plan {
     pub seizures: SmallVec<[(Place, Seizure); 1]>,
-    reason: SeizureReason,
+    pub reason: SeizureReason,
     /// What they leave to raise.
-    owed: Usd,
+    pub owed: Usd,
     /// What they raise from units that were locked after a fall.
-    fallen: Usd,
+    pub fallen: Usd,
     /// Whether they pay the whole debt of an account that is in breach.
-    ends_a_breach: bool,
+    pub ends_a_breach: bool,
     /// How many records of held units they change. Each is a step of work.
     pub records_revised: usize,
 }
@@ -72,28 +72,28 @@ impl Plan {
 
 /// The order in which claims are seized.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Priority {
-    price_in_doubt: bool,
-    is_sealed: bool,
-    link_is_dark: bool,
-    may_have_expired: bool,
+pub struct Priority {
+    pub price_in_doubt: bool,
+    pub is_sealed: bool,
+    pub link_is_dark: bool,
+    pub may_have_expired: bool,
     /// Whether it is far enough from expiry to wait behind the asset that its owner wants seized first.
-    waits: bool,
+    pub waits: bool,
     /// Heights of different ledgers compare only as the time that is left. It is negated for a sealed
     /// claim, since of those the last to expire is the likeliest to be reached.
-    life: i128,
+    pub life: i128,
 }
 
 impl Shared {
     /// Whether a lapsed claim may be seized although the price `of` something is in doubt.
-    pub(crate) fn may_seize_without(&self, of: Priced) -> bool {
+    pub fn may_seize_without(&self, of: Priced) -> bool {
         self.permits().seize_unpriced && !self.awaited_prices.contains(of)
     }
 }
 
 impl AccountRef<'_> {
     /// The seizures that would raise `owed`, or as many of them as `budget` allows and at least one.
-    pub(crate) fn plan_seizures(
+    pub fn plan_seizures(
         &self,
         owed: Usd,
         reason: SeizureReason,
@@ -137,7 +137,7 @@ impl AccountRef<'_> {
 
     /// Of the claims that expire within `span`, the earliest that is not sealed and the latest that
     /// is. Each comes with the expiry at which those that follow it end.
-    pub(crate) fn first_to_pay(
+    pub fn first_to_pay(
         &self,
         holding: &Holding,
         span: RangeInclusive<Height>,
@@ -183,7 +183,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether a holding has units that may pay.
-    pub(crate) fn may_pay(&self, holding: &Holding) -> bool {
+    pub fn may_pay(&self, holding: &Holding) -> bool {
         self.units_that_pay_first(self.asset(holding)) != Some(Amount::ZERO)
             || self.left_for_added_units(holding.asset) > Usd::ZERO
     }
@@ -195,7 +195,7 @@ impl AccountRef<'_> {
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
-    pub(crate) fn add_to_plan(&self, plan: &mut Plan, place: Place, mut most: Amount) -> Amount {
+    pub fn add_to_plan(&self, plan: &mut Plan, place: Place, mut most: Amount) -> Amount {
         let Plan { reason, mut owed, .. } = *plan;
         let (asset, lien) = (place.asset, place.lien());
         let listed = &self.shared.listings[asset];
@@ -241,7 +241,7 @@ impl AccountRef<'_> {
 
     /// Refuses a plan that an owner asked for, if it may pay with units that no report has vouched
     /// for yet, or if one of its liens has too many seizures unconfirmed.
-    pub(super) fn check_owners_plan(&self, plan: &Plan) -> Result<(), Refusal> {
+    pub fn check_owners_plan(&self, plan: &Plan) -> Result<(), Refusal> {
         let is_unreported = |(place, _): &(Place, Seizure)| {
             let asset = &self.shared.listings[place.asset];
             let exceeds = |vouched| {
@@ -260,7 +260,7 @@ impl AccountRef<'_> {
 
 impl Custody<'_> {
     /// Seizes toward `owed`, and returns what it took.
-    pub(crate) fn seize(
+    pub fn seize(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -275,7 +275,7 @@ impl Custody<'_> {
     }
 
     /// Numbers and issues the seizures of `plan`.
-    pub(crate) fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &mut Plan) {
+    pub fn issue_seizures(&mut self, context: &mut Context, id: AccountId, plan: &mut Plan) {
         if !plan.seizures.is_empty() {
             self.number(plan);
             self.change(id, |owner, treasury| owner.carry_out(context, treasury, plan));
@@ -283,7 +283,7 @@ impl Custody<'_> {
     }
 
     /// The same for many accounts, in shards, and then reviews them. They are in order, and each is there once.
-    pub(crate) fn issue_plans(&mut self, context: &mut Context, plans: &mut [(AccountId, Plan)]) {
+    pub fn issue_plans(&mut self, context: &mut Context, plans: &mut [(AccountId, Plan)]) {
         plans.iter_mut().for_each(|(_, plan)| self.number(plan));
         let mut plans =
             Vec::from_iter(plans.iter().map(|(id, plan)| Weighed(*id, ISSUE_STEPS, plan)));
@@ -309,7 +309,7 @@ impl Custody<'_> {
     }
 
     /// Applies a seizure's result, if `source` had yet to confirm it.
-    pub(super) fn settle_seizure(
+    pub fn settle_seizure(
         &mut self,
         context: &mut Context,
         source: LedgerId,
@@ -325,7 +325,7 @@ impl Custody<'_> {
 
 impl AccountMut<'_> {
     /// Applies a seizure's result, unless an earlier one has been.
-    pub(super) fn settle_seizure(
+    pub fn settle_seizure(
         &mut self,
         context: &mut Context,
         treasury: &mut impl Bookkeeping,

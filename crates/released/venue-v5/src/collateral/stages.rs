@@ -22,7 +22,7 @@ use crate::state::listings::AssetState;
 use crate::state::totals::AssetTotals;
 
 /// A point in one ledger's liens, ordered by expiry and serial. Those before it have been aged.
-type Cursor = Date;
+pub type Cursor = Date;
 
 /// What each ledger's liens are searched for, most urgent first.
 const LINES: usize = 5;
@@ -31,12 +31,12 @@ const EXPIRED: usize = 2;
 const SUMMED_PER_STEP: usize = 64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ageing {
-    cursors: Vec<[Cursor; LINES]>,
+pub struct Ageing {
+    pub cursors: Vec<[Cursor; LINES]>,
     /// How far back each cursor must go before it goes on. Accounts may have been restaged for a
     /// bound that fell, so their liens must be passed again even if it has risen since.
-    floors: Vec<[Cursor; LINES]>,
-    behind: bool,
+    pub floors: Vec<[Cursor; LINES]>,
+    pub behind: bool,
 }
 
 impl Ageing {
@@ -52,7 +52,7 @@ impl Ageing {
 
 impl AccountMut<'_> {
     /// Makes sure that a new claim will be written off, even if it has expired already.
-    pub(super) fn have_aged(&mut self, place: Place) {
+    pub fn have_aged(&mut self, place: Place) {
         let (ledger, date) = (place.ledger.index() - 1, (place.expiry, place.serial));
         if date < self.queues.ageing.cursors[ledger][EXPIRED] {
             self.note(move |queues, _| {
@@ -65,7 +65,7 @@ impl AccountMut<'_> {
     /// Brings an account's tallies up to this block's bounds, and returns how many expiries that
     /// added up, if it has many claims or unconfirmed seizures.
     #[inline]
-    pub(crate) fn restage(&mut self) -> usize {
+    pub fn restage(&mut self) -> usize {
         match self.read().are_staged(&self.account.holdings) {
             true => 0,
             false => self.restage_account(),
@@ -106,12 +106,12 @@ impl AccountRef<'_> {
     }
 
     #[inline]
-    pub(crate) fn are_staged(&self, holdings: &[Holding]) -> bool {
+    pub fn are_staged(&self, holdings: &[Holding]) -> bool {
         holdings.iter().all(|holding| self.is_staged(holding))
     }
 
     /// Returns whether anything changed its stage, and how many entries it added up.
-    pub(crate) fn restage_holdings(&self, holdings: &mut [Holding]) -> (bool, usize) {
+    pub fn restage_holdings(&self, holdings: &mut [Holding]) -> (bool, usize) {
         let (mut moved, mut summed) = (false, 0);
         for holding in holdings.iter_mut().filter(|holding| !self.is_staged(holding)) {
             let before = (holding.is_pending(), holding.tallies());
@@ -150,7 +150,7 @@ impl AccountRef<'_> {
 }
 
 impl Custody<'_> {
-    pub(crate) fn age_claims(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn age_claims(&mut self, context: &mut Context, budget: &mut Budget) {
         self.traders.queues.ageing.behind = false;
         for line in 0..LINES {
             for ledger in self.shared.links.ledgers() {
@@ -174,7 +174,7 @@ impl Custody<'_> {
     }
 
     /// At least what the claims would fetch that are proven expired, and not written off yet.
-    pub(crate) fn awaiting_write_off(&self) -> Usd {
+    pub fn awaiting_write_off(&self) -> Usd {
         let expired = |(asset, totals): (&AssetState, &AssetTotals)| {
             asset.fetch(totals.expiries.by(self.shared.links.bound(asset.terms.ledger).proven))
         };

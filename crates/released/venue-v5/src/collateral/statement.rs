@@ -23,10 +23,10 @@ const RETURNS_MAX: usize = 10_000;
 
 /// One for each collateral ledger.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Repairs(Vec<LinkBooks>);
+pub struct Repairs(pub Vec<LinkBooks>);
 
 #[derive(Clone, Default)]
-pub(super) struct LinkBooks {
+pub struct LinkBooks {
     /// Seizures count once they are confirmed, and payouts once they are issued.
     pub totals: TotalsByOwner,
     /// Whether results may still arrive that the ledger sent under version 1, and did not count.
@@ -37,7 +37,7 @@ pub(super) struct LinkBooks {
     pub arriving: Option<Stated>,
     pub last: Option<Arc<(Statement, Vec<Difference>)>>,
     /// The epoch of the last repair whose statement was applied, or the greatest if that is not known.
-    applied_epoch: u32,
+    pub applied_epoch: u32,
 }
 
 impl BorshSerialize for LinkBooks {
@@ -61,7 +61,7 @@ impl BorshDeserialize for LinkBooks {
 
 /// A statement, or as much of it as has arrived.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Stated {
+pub struct Stated {
     pub cash_max: Usd,
     /// By serial.
     pub liens: Sorted<u64, StatedLien>,
@@ -73,7 +73,7 @@ pub(super) struct Stated {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct StatedLien {
+pub struct StatedLien {
     pub owner: Key,
     pub asset: AssetId,
     pub remaining: Amount,
@@ -82,7 +82,7 @@ pub(super) struct StatedLien {
 
 /// A seizure that has been confirmed or a payout that has been issued, for its owner's totals.
 #[derive(Clone)]
-pub(crate) struct Count {
+pub struct Count {
     pub ledger: LedgerId,
     pub owner: Key,
     pub asset: AssetId,
@@ -164,11 +164,11 @@ impl Repairs {
         last.filter(|(statement, _)| statement.applied).flat_map(|(_, differences)| differences)
     }
 
-    pub(super) fn of(&mut self, ledger: LedgerId) -> &mut LinkBooks {
+    pub fn of(&mut self, ledger: LedgerId) -> &mut LinkBooks {
         &mut self.0[ledger.index() - 1]
     }
 
-    pub(super) fn find(&self, ledger: LedgerId) -> Result<&LinkBooks, Refusal> {
+    pub fn find(&self, ledger: LedgerId) -> Result<&LinkBooks, Refusal> {
         let books = ledger.index().checked_sub(1).and_then(|index| self.0.get(index));
         books.ok_or(Refusal::UnknownLedger { ledger })
     }
@@ -176,7 +176,7 @@ impl Repairs {
 
 impl Venue {
     /// Remembers the held units that `events` send back, so that a repair can send them again.
-    pub(crate) fn note_returns(&mut self, events: &[Event]) {
+    pub fn note_returns(&mut self, events: &[Event]) {
         for event in events {
             if let Event::HeldSettled { account, asset, returned: Amount(units @ 1..), .. } = *event
                 && self.shared.has(Change::RepairKeepsValues)
@@ -196,7 +196,7 @@ impl Venue {
     }
 
     /// Takes a message that concerns a repair or arrives during one, and says whether it did.
-    pub(crate) fn collect_statement(
+    pub fn collect_statement(
         &mut self,
         context: &mut Context,
         source: LedgerId,

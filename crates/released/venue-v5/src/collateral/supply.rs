@@ -23,7 +23,7 @@ const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
 /// of that is left for newcomers, once the holders have their reserves.
 const HEADROOM: i128 = 4;
 /// Keeps every sum of an asset's units within 64 bits.
-pub(super) const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
+pub const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
 /// How many liens may hold units from before an asset's cap. One block judges them all.
 const EARLY_LIENS_MAX: usize = 4_096;
 
@@ -37,7 +37,7 @@ impl AssetTotals {
 
     /// How much may be added to `lien`. Units give no credit until their asset has a price, which
     /// brings a cap with it, so until then they need only keep its sums in range.
-    pub(super) fn room_for_lock(&self, lien: LienId) -> Amount {
+    pub fn room_for_lock(&self, lien: LienId) -> Amount {
         let Supply { cap, early, .. } = &self.supply;
         let can_wait =
             cap.is_none() && (early.len() < EARLY_LIENS_MAX || early.contains_key(&lien));
@@ -45,12 +45,12 @@ impl AssetTotals {
     }
 
     /// Whether locks that add so much in all surely fit, even if every holder then took a full reserve.
-    pub(super) fn has_ample_room(&self, added: i128) -> bool {
+    pub fn has_ample_room(&self, added: i128) -> bool {
         let unreserved = (self.claimed.wide() - self.supply.reserved.wide()).max(0);
         self.supply.cap.is_some() && self.room().wide() >= 2 * added + unreserved
     }
 
-    pub(super) fn note_early_lock(&mut self, lien: LienId, amount: Amount) {
+    pub fn note_early_lock(&mut self, lien: LienId, amount: Amount) {
         if self.supply.cap.is_none() {
             let total = self.supply.early.entry(lien).or_default();
             *total = Amount(total.0.saturating_add(amount.0));
@@ -60,7 +60,7 @@ impl AssetTotals {
 
 impl Custody<'_> {
     /// Gives the default cap to each asset that has a price and no cap.
-    pub(crate) fn set_default_caps(&mut self, context: &mut Context) {
+    pub fn set_default_caps(&mut self, context: &mut Context) {
         for asset in &self.shared.listings.assets {
             let totals = &self.treasury[asset.terms.id];
             if let (None, Some(price)) = (totals.supply.cap, asset.pricing.known_price()) {
@@ -69,13 +69,13 @@ impl Custody<'_> {
         }
     }
 
-    pub(crate) fn check_cap(&self, asset: AssetId, cap: Amount) -> Result<(), Refusal> {
+    pub fn check_cap(&self, asset: AssetId, cap: Amount) -> Result<(), Refusal> {
         self.shared.listings.asset(asset)?;
         if cap > CAP_MAX { Err(Refusal::out_of_range("supply cap")) } else { Ok(()) }
     }
 
     /// A cap below what is counted already takes nothing away, and leaves no room.
-    pub(crate) fn set_cap(&mut self, context: &mut Context, asset: AssetId, cap: Amount) {
+    pub fn set_cap(&mut self, context: &mut Context, asset: AssetId, cap: Amount) {
         self.treasury[asset].supply.cap = Some(cap);
         context.emit(Event::SupplyCap { asset, cap });
         self.judge_early_locks(context, asset);
@@ -112,7 +112,7 @@ impl Custody<'_> {
         }
     }
 
-    pub(super) fn fund_pool(
+    pub fn fund_pool(
         &mut self,
         context: &mut Context,
         source: LedgerId,
@@ -129,14 +129,14 @@ impl Custody<'_> {
     }
 
     /// Counts the deposits that were proven before `asset` was listed here.
-    pub(crate) fn fund_pool_late(&mut self, context: &mut Context, asset: &wire::Asset) {
+    pub fn fund_pool_late(&mut self, context: &mut Context, asset: &wire::Asset) {
         if let Some(amount) = self.treasury.fund.take_unlisted(asset.ledger, asset.id) {
             self.admit_deposit(context, asset.id, amount);
         }
     }
 
     /// Counts as much of a deposit as fits. The rest waits for a higher cap.
-    pub(super) fn admit_deposit(&mut self, context: &mut Context, asset: AssetId, deposit: Amount) {
+    pub fn admit_deposit(&mut self, context: &mut Context, asset: AssetId, deposit: Amount) {
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         let amount = deposit.min(totals.room());
         let waiting = &mut totals.supply.deposits_waiting;
@@ -153,7 +153,7 @@ impl Custody<'_> {
 
 impl AccountMut<'_> {
     /// Keeps under the cap as much of an expired claim as would have paid its owner's debt.
-    pub(super) fn count_write_off(
+    pub fn count_write_off(
         &mut self,
         treasury: &mut impl Bookkeeping,
         asset: AssetId,
@@ -167,7 +167,7 @@ impl AccountMut<'_> {
     }
 
     /// Returns an account's reserve to the asset's room, and says how much it was.
-    pub(super) fn free_reserve(
+    pub fn free_reserve(
         &mut self,
         treasury: &mut impl Bookkeeping,
         asset: AssetId,
@@ -179,7 +179,7 @@ impl AccountMut<'_> {
     }
 
     /// Gives an account whose reserve is freed one as large as its claims, up to `most`.
-    pub(super) fn set_reserve(
+    pub fn set_reserve(
         &mut self,
         treasury: &mut impl Bookkeeping,
         asset: AssetId,

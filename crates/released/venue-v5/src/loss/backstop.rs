@@ -33,7 +33,7 @@ const HANDOVERS_MAX: usize = 2;
 
 /// A position, or part of one, that is being closed off the book.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Closing {
+pub struct Closing {
     pub id: AccountId,
     pub market: MarketId,
     pub side: Side,
@@ -45,7 +45,7 @@ pub(crate) struct Closing {
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Cause {
+pub enum Cause {
     /// A breach or a bankruptcy.
     Loss,
     /// Its holder pays a fee.
@@ -63,21 +63,21 @@ impl Closing {
     }
 
     /// The value of `size`, rounded for the account being closed, so that a bankrupt one is left with no debt.
-    pub(super) fn notional(&self, size: Size) -> Usd {
+    pub fn notional(&self, size: Size) -> Usd {
         Usd(fine_value_floor(self.side.signed(size), self.price).0.abs())
     }
 
     /// What each contract costs whoever takes it, against the mark. It is negative for a gain.
-    pub(super) fn cost_each(&self, market: &MarketState) -> FinePrice {
+    pub fn cost_each(&self, market: &MarketState) -> FinePrice {
         let above_mark = self.price.0 - fine(market.mark()).0;
         FinePrice(if self.side == Side::Sell { above_mark } else { -above_mark })
     }
 }
 
 /// Some of one market's trades off the book.
-struct Handovers<'a> {
-    closings: &'a [Closing],
-    takings: &'a [Taking],
+pub struct Handovers<'a> {
+    pub closings: &'a [Closing],
+    pub takings: &'a [Taking],
 }
 
 impl Handovers<'_> {
@@ -127,7 +127,7 @@ impl Job for Handovers<'_> {
 impl Exchange<'_> {
     /// Runs a round, and leaves in `closings` what is still open. An account's must be next to each other.
     /// It makes some progress, however little is left of `budget`.
-    pub(crate) fn close_off_book(
+    pub fn close_off_book(
         &mut self,
         context: &mut Context,
         closings: &mut Vec<Closing>,
@@ -272,7 +272,7 @@ impl Exchange<'_> {
     }
 
     /// Starts a new interval for the fund's caps. What it still holds counts against them.
-    pub(crate) fn renew_fund_caps(&mut self) {
+    pub fn renew_fund_caps(&mut self) {
         for (book, market) in self.books.markets.iter_mut().zip(0..) {
             book.fund_risk =
                 Usd(self.traders.accounts[FUND].position(MarketId(market)).cost.0.abs());

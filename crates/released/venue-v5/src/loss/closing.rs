@@ -29,11 +29,11 @@ const CLOSES_PER_TURN: usize = 16;
 const FEE_WAIVER: Span = Span::hours(1);
 
 /// A position's place in the order of liquidation, which is highest first.
-type Rank = (Usd, Reverse<MarketId>);
+pub type Rank = (Usd, Reverse<MarketId>);
 
 /// What one turn is for, and how much of the book it has tried.
 #[derive(Clone, Copy)]
-pub(super) enum Goal {
+pub enum Goal {
     Liquidate {
         /// Whether a lapse caused it.
         lapsed: bool,
@@ -45,13 +45,13 @@ pub(super) enum Goal {
     Free { market: MarketId, size: Size, has_tried: bool },
 }
 
-pub(super) enum Close {
+pub enum Close {
     OnBook(Taker),
     /// Any of them may be left out from the end.
     OffBook(Closings),
 }
 
-type Closings = SmallVec<[Closing; 1]>;
+pub type Closings = SmallVec<[Closing; 1]>;
 
 impl Goal {
     pub fn of(need: Need, is_crowded: bool) -> Option<Self> {
@@ -65,14 +65,14 @@ impl Goal {
 
 impl AccountRef<'_> {
     /// Its turn, unless it waits for the book.
-    pub(super) fn turn(&self, books: &Books, standing: &Standing, mut goal: Goal) -> Option<Turn> {
+    pub fn turn(&self, books: &Books, standing: &Standing, mut goal: Goal) -> Option<Turn> {
         let close = Some(self.next_close(books, standing, &mut goal)?);
         let initial = (self.margin_to_free() > Usd::ZERO).then_some(standing.exposure.initial);
         Some(Turn { id: self.id, goal, close, initial })
     }
 
     /// The next thing to try for `goal`, which notes it.
-    pub(super) fn next_close(
+    pub fn next_close(
         &self,
         books: &Books,
         standing: &Standing,
@@ -188,7 +188,7 @@ impl AccountRef<'_> {
 impl AccountRef<'_> {
     /// The fee for a forced trade of a signed `size`. With the trade's loss it stays within the room
     /// to close, and it never takes a liquidated account below zero equity.
-    pub(crate) fn closing_fee(
+    pub fn closing_fee(
         &self,
         standing: &Standing,
         kind: FillKind,
@@ -263,7 +263,7 @@ impl AccountRef<'_> {
 }
 
 impl Taker {
-    pub(super) fn finds_a_maker(&self, book: &Book) -> bool {
+    pub fn finds_a_maker(&self, book: &Book) -> bool {
         let best = book.depth.best_price(self.side.opposite());
         best.is_some_and(|price| is_within(self.side, price, self.limit))
     }
@@ -271,7 +271,7 @@ impl Taker {
 
 impl Shared {
     /// Nobody pays a liquidation fee for a breach that the operators may have caused.
-    pub(crate) fn waive_liquidation_fees(&mut self) {
+    pub fn waive_liquidation_fees(&mut self) {
         self.free_until = self.now.after(FEE_WAIVER);
     }
 }

@@ -19,7 +19,7 @@ const ROUNDING_ALLOWANCE: Usd = Usd(16);
 
 impl AccountRef<'_> {
     /// Whether an account that is surely short goes straight to its next close.
-    pub(super) fn defers_debt(&self, standing: &Standing) -> bool {
+    pub fn defers_debt(&self, standing: &Standing) -> bool {
         let debt = standing.sure_debt();
         self.account.breaches.allow_waiting(self.shared.now)
             && self.shared.pause.is_none()

@@ -25,10 +25,10 @@ const RANKING_STEPS: usize = 2;
 /// A holder that is not hedged at all must not seem to be because of rounding.
 const ROUNDING_ALLOWANCE: Usd = Usd(32);
 
-type Candidates<T> = SmallVec<[T; CANDIDATES]>;
+pub type Candidates<T> = SmallVec<[T; CANDIDATES]>;
 
 /// Part of a closing, and who takes it.
-pub(super) struct Taking {
+pub struct Taking {
     /// Its place among the round's closings.
     pub closing: usize,
     pub kind: FillKind,
@@ -82,26 +82,26 @@ fn affordable(gain: Usd, each: FinePrice, size: Size, market: &MarketState) -> S
 
 /// What a holder has taken in this market and round.
 #[derive(Clone, Copy, Default)]
-struct Taken {
-    bought: Size,
-    given: Usd,
+pub struct Taken {
+    pub bought: Size,
+    pub given: Usd,
     /// Its [`Taking::gain`], once that has been worked out.
-    gain: Option<Usd>,
+    pub gain: Option<Usd>,
 }
 
 /// One market's part of a round.
-pub(super) struct Pairing<'a> {
-    shared: &'a Shared,
-    traders: &'a Traders,
-    market: &'a MarketState,
-    holders: &'a mut Holders,
+pub struct Pairing<'a> {
+    pub shared: &'a Shared,
+    pub traders: &'a Traders,
+    pub market: &'a MarketState,
+    pub holders: &'a mut Holders,
     /// The accounts that the round is closing, which take nothing.
-    in_round: &'a HashSet<AccountId>,
-    taken: HashMap<AccountId, Taken>,
-    has_ranked: bool,
+    pub in_round: &'a HashSet<AccountId>,
+    pub taken: HashMap<AccountId, Taken>,
+    pub has_ranked: bool,
     /// For each side, whether it has gone back to the first holder.
-    has_restarted: [bool; 2],
-    payers: &'a mut Payers,
+    pub has_restarted: [bool; 2],
+    pub payers: &'a mut Payers,
     pub budget: Budget,
     pub takings: Vec<Taking>,
 }
@@ -271,7 +271,7 @@ impl AccountRef<'_> {
     ///
     /// A bankrupt account pays what it has lost up to the anchors, which never go back. That must take
     /// half of its claims or more, or every step of the anchors would cost a seizure.
-    pub(super) fn unsettled_loss(&self, standing: &Standing) -> Usd {
+    pub fn unsettled_loss(&self, standing: &Standing) -> Usd {
         if standing.has_lapsed || !self.shared.has(Change::SweepsSettleOnce) {
             return Usd::ZERO;
         }

@@ -31,7 +31,7 @@ const TOTAL_CAP: Rate = Rate(500_000);
 const DOUBT_TOLERATED: Rate = Rate(10_000);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Fund {
+pub struct Fund {
     /// Pool funding + seizures confirmed or in flight − payouts, which all balances sum to.
     pub booked: Usd,
     /// The share of its value that it may put at risk in all markets in one interval.
@@ -39,64 +39,64 @@ pub(crate) struct Fund {
     pub survey: Survey,
     pub reckoning: Reckoning,
     /// Deposits of assets that their ledger listed before the venue did.
-    unlisted: Sorted<(LedgerId, AssetId), Amount>,
+    pub unlisted: Sorted<(LedgerId, AssetId), Amount>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Survey {
-    aim: Aim,
-    next: AccountId,
+pub struct Survey {
+    pub aim: Aim,
+    pub next: AccountId,
     /// The most that prices have added to debts since this round began.
-    this_round: Usd,
+    pub this_round: Usd,
     /// The same since the last whole round began, if there has been one with this aim.
-    last_round: Option<Usd>,
+    pub last_round: Option<Usd>,
 }
 
 /// The claims that a survey is about.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Aim {
+pub struct Aim {
     /// A bit for each stale link that has claims, or has had since it went stale.
-    ledgers: u64,
+    pub ledgers: u64,
     /// The same for any price in doubt.
-    prices: bool,
+    pub prices: bool,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reckoning {
+pub struct Reckoning {
     pub value: Usd,
     /// The value with stale links counted as nothing.
-    cautious: Usd,
+    pub cautious: Usd,
     /// What more prices in doubt could cost it, through its positions, the pools and debtors' claims.
-    unpriced: Usd,
+    pub unpriced: Usd,
     /// The pools and the seizures in flight.
     pub pooled: Usd,
     /// The part of them on fresh links, at the worse values.
-    held: Usd,
+    pub held: Usd,
     /// The first market of the fund's own positions whose price is in doubt.
-    mark_in_doubt: Option<MarketId>,
+    pub mark_in_doubt: Option<MarketId>,
 }
 
 /// What positive cash counts for: `held` ÷ (`held` + `deficit`).
-pub(crate) struct Share {
-    held: Usd,
-    deficit: Usd,
+pub struct Share {
+    pub held: Usd,
+    pub deficit: Usd,
     /// Whether prices in doubt add to the deficit.
     pub has_doubt: bool,
 }
 
 /// A reckoning that has just been made. Only this says what may leave the fund or the pools.
-pub(crate) struct Reckoned {
-    reckoning: Reckoning,
+pub struct Reckoned {
+    pub reckoning: Reckoning,
     /// What the owners of provisional seizures would be charged at the prices in force. The value
     /// leaves it out, so this much of a deficit may not be real.
-    pub(super) uncharged: Usd,
+    pub uncharged: Usd,
     /// The part of that on fresh links.
-    uncharged_fresh: Usd,
+    pub uncharged_fresh: Usd,
 }
 
 /// How many accounts a round may visit in a block that comes `elapsed` after the last. Going by
 /// time keeps a round's share of the thread the same however many blocks there are.
-pub(crate) fn round_pace(elapsed: Span) -> u64 {
+pub fn round_pace(elapsed: Span) -> u64 {
     (elapsed.0 / 4).clamp(64, 2_048)
 }
 
@@ -220,19 +220,19 @@ impl Reckoned {
 
 impl Treasury {
     /// What positive cash counts for in new risk, releases and payouts.
-    pub(crate) fn cash_share(&self) -> Share {
+    pub fn cash_share(&self) -> Share {
         self.fund.reckoning.worst_share()
     }
 
     /// The first stale link that has anything on it.
-    pub(crate) fn stale_link_in_fund(&self, shared: &Shared) -> Option<LedgerId> {
+    pub fn stale_link_in_fund(&self, shared: &Shared) -> Option<LedgerId> {
         let held = self.listed(shared).filter(|(_, totals)| totals.held() > 0);
         held.map(|(asset, _)| asset.terms.ledger).find(|ledger| !shared.links[*ledger].is_fresh())
     }
 
     /// The refusal that names the price in doubt which could cost the fund most. All that is on a stale
     /// link is lost already.
-    pub(crate) fn doubt_in_fund(&self, shared: &Shared) -> Refusal {
+    pub fn doubt_in_fund(&self, shared: &Shared) -> Refusal {
         let at_risk = |(asset, it): &(&AssetState, &AssetTotals)| {
             asset.at_risk(it.claimed + self.counted_units(shared, asset.terms.id), Rate::ZERO)
         };
@@ -245,7 +245,7 @@ impl Treasury {
         of.and_then(|of| shared.listings.doubt_about(of)).unwrap_or(Refusal::PricesStale)
     }
 
-    pub(super) fn reckoning(&self, shared: &Shared, traders: &Traders) -> Reckoning {
+    pub fn reckoning(&self, shared: &Shared, traders: &Traders) -> Reckoning {
         let (fund, bad_debt) = (traders.account(shared, FUND), traders.totals.bad_debt);
         let own = fund.last_standing();
         let balance = own.balance - fund.gain_from_anchors();
@@ -283,7 +283,7 @@ impl Treasury {
 
 impl Custody<'_> {
     /// Continues the round of accounts, if one is needed and prices have moved since the last.
-    pub(crate) fn survey(&mut self, elapsed: Span) {
+    pub fn survey(&mut self, elapsed: Span) {
         self.aim_survey();
         let survey = &mut self.treasury.fund.survey;
         if !survey.is_needed() || survey.next == FUND && survey.last_round == Some(Usd::ZERO) {
@@ -336,12 +336,12 @@ impl Custody<'_> {
     }
 
     /// Refuses a payout while a price in doubt could yet cause a deficit, and names such a price.
-    pub(crate) fn require_priced_fund(&self, fund: &Reckoned) -> Result<(), Refusal> {
+    pub fn require_priced_fund(&self, fund: &Reckoned) -> Result<(), Refusal> {
         if fund.is_priced() { Ok(()) } else { Err(self.treasury.doubt_in_fund(self.shared)) }
     }
 
     /// Works out the fund's value and the deficit from the running totals.
-    pub(crate) fn reckon(&mut self) -> Reckoned {
+    pub fn reckon(&mut self) -> Reckoned {
         self.aim_survey();
         self.traders.accounts[FUND].remember_exposure(&self.shared.listings);
         let [mut uncharged, mut uncharged_fresh] = [Usd::ZERO; 2];
@@ -375,7 +375,7 @@ impl AccountRef<'_> {
 
 impl AccountMut<'_> {
     /// Brings an account's part of the running totals up to date.
-    pub(super) fn count_bad_debt(&mut self, standing: &Standing) {
+    pub fn count_bad_debt(&mut self, standing: &Standing) {
         let (old, (new, is_recovering)) = (self.account.bad_debt, self.read().bad_debt(standing));
         if is_recovering {
             self.note(|queues, id| queues.swept.recovering.add(id));

@@ -22,12 +22,12 @@ const CLOSES_MAX: i128 = 100;
 
 impl AccountRef<'_> {
     /// Whether the account has a lapsed claim that no grace excuses.
-    pub(super) fn has_lapse(&self) -> bool {
+    pub fn has_lapse(&self) -> bool {
         self.account.holdings.iter().any(|it| self.unexcused_claims(it) > Amount::ZERO)
     }
 
     /// What to close next for a lapse: part of the position with the most gain for its margin.
-    pub(super) fn lapse_close(&self, standing: &Standing) -> Option<(MarketId, Size)> {
+    pub fn lapse_close(&self, standing: &Standing) -> Option<(MarketId, Size)> {
         if !standing.has_lapsed && self.account.lapse_carry <= Usd::ZERO {
             return None;
         }
@@ -61,7 +61,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether its lapsed claims have paid for all that rests on them, and are now to be sealed.
-    pub(super) fn has_served_lapse(&self, standing: &Standing) -> bool {
+    pub fn has_served_lapse(&self, standing: &Standing) -> bool {
         let permits = self.shared.permits();
         let has_open_position =
             || self.account.positions().nets().any(|it| self.shared.listings[it.market].is_open());
@@ -95,7 +95,7 @@ impl AccountRef<'_> {
 
     /// Whether a lapse makes the account's debt due. Sealed claims that stay while withdrawals are
     /// held do not, if it can surely do without them.
-    pub(super) fn lapse_calls_debt(&self, standing: &Standing) -> bool {
+    pub fn lapse_calls_debt(&self, standing: &Standing) -> bool {
         let is_idle = |it: &Holding| {
             self.doubtful_cash(it) <= Usd::ZERO
                 && (it.lapsed() == Amount::ZERO
@@ -109,7 +109,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether an account that needs nothing closed has lapsed claims that it can do without.
-    pub(super) fn can_drop_lapsed(&self, standing: &Standing) -> bool {
+    pub fn can_drop_lapsed(&self, standing: &Standing) -> bool {
         let is_droppable = |it: &Holding| it.lapsed() > Amount::ZERO && self.may_send_home(it);
         if !standing.has_lapsed || !self.account.holdings.iter().any(is_droppable) {
             return false;
@@ -126,7 +126,7 @@ impl AccountRef<'_> {
 }
 
 impl Custody<'_> {
-    pub(super) fn drop_lapsed(
+    pub fn drop_lapsed(
         &mut self,
         context: &mut Context,
         id: AccountId,

@@ -20,22 +20,22 @@ use crate::state::pricing::Pricing;
 use crate::state::stake::NetPosition;
 
 /// How a claim that gives credit is valued.
-type Valuation = fn(&Shared, &Pricing) -> Price;
+pub type Valuation = fn(&Shared, &Pricing) -> Price;
 
 /// A claim that may make a last seizure.
 #[derive(Clone, Copy)]
-struct Payer<'a> {
-    holding: &'a Holding,
-    place: Place,
-    claimed: Amount,
+pub struct Payer<'a> {
+    pub holding: &'a Holding,
+    pub place: Place,
+    pub claimed: Amount,
 }
 
 /// The cash that an account lacks. A negative sum is cash to spare.
 #[derive(Clone, Copy)]
-struct Lack {
-    debt: Usd,
+pub struct Lack {
+    pub debt: Usd,
     /// For its debt and for positions that no close will deal with in time, if it has any.
-    margin: Option<Usd>,
+    pub margin: Option<Usd>,
 }
 
 impl Lack {
@@ -51,7 +51,7 @@ impl Lack {
 
 impl AccountRef<'_> {
     /// The next last seizure, if one is due.
-    pub(super) fn plan_last_seizure(&self, standing: &Standing) -> Option<Plan> {
+    pub fn plan_last_seizure(&self, standing: &Standing) -> Option<Plan> {
         if !standing.has_lapsed {
             return None;
         }
@@ -62,7 +62,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether a claim that is not sealed has yet to make a last seizure.
-    pub(super) fn has_unsealed_seizure_due(&self, standing: &Standing) -> bool {
+    pub fn has_unsealed_seizure_due(&self, standing: &Standing) -> bool {
         let mut unsealed = self.last_payers().into_iter().filter(|it| !self.is_sealed(it.place));
         unsealed.any(|it| self.last_seizure_from(standing, it).is_some())
     }
@@ -170,7 +170,7 @@ impl AccountRef<'_> {
 
     /// Whether an outage has left it waiting for a report, which would not end a halt or clear a
     /// suspect price. A short outage renews the wait for each price, though not the wait for all.
-    pub(super) fn waits_for_a_price(&self) -> bool {
+    pub fn waits_for_a_price(&self) -> bool {
         let marks = self.account.positions().nets().map(|it| Priced::Market { market: it.market });
         let held = self.account.holdings.iter().filter(|it| it.live() + it.lapsed() > Amount::ZERO);
         marks.chain(held.map(|it| Priced::Asset { asset: it.asset })).any(|of| {
@@ -276,7 +276,7 @@ impl AccountRef<'_> {
     }
 
     /// What a position would lose if the reporters are right.
-    pub(super) fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
+    pub fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
         let pricing = &self.shared.listings[market].pricing;
         let loss = |price| value_floor(size, pricing.price) - value_floor(size, price);
         let [low, high] = self.shared.expected_range(pricing);

@@ -22,7 +22,7 @@ const STEPS_PER_TURN: [usize; 2] = [2, 8];
 
 /// What the venue must do next about an account.
 #[derive(Clone, Copy)]
-pub(super) enum Need {
+pub enum Need {
     Seize,
     CancelOrders,
     /// One step of a liquidation. One that a lapse caused does not wait for the book.
@@ -35,13 +35,13 @@ pub(super) enum Need {
 }
 
 impl AccountRef<'_> {
-    pub(super) fn need(&self, standing: &Standing) -> Option<Need> {
+    pub fn need(&self, standing: &Standing) -> Option<Need> {
         let seizure = self.reason_to_seize(standing).map(|_| Need::Seize);
         let last = || self.plan_last_seizure(standing).map(|_| Need::Seize);
         seizure.or_else(last).or_else(|| self.need_after_seizing(standing))
     }
 
-    pub(super) fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
+    pub fn reason_to_seize(&self, standing: &Standing) -> Option<SeizureReason> {
         if standing.sure_debt() == Usd::ZERO {
             None
         } else if self.lapse_calls_debt(standing) {
@@ -52,7 +52,7 @@ impl AccountRef<'_> {
         }
     }
 
-    pub(super) fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
+    pub fn need_after_seizing(&self, standing: &Standing) -> Option<Need> {
         let can_go_on = |need: &Need| {
             matches!(need, Need::CancelOrders) || self.shared.permits().close_by_force
         };
@@ -87,13 +87,13 @@ impl AccountRef<'_> {
 }
 
 /// What an account of the closing queue has planned.
-struct Planned {
-    id: AccountId,
-    turn: Option<Turn>,
-    has_orders_to_clear: bool,
-    must_pay_first: bool,
+pub struct Planned {
+    pub id: AccountId,
+    pub turn: Option<Turn>,
+    pub has_orders_to_clear: bool,
+    pub must_pay_first: bool,
     /// Whether it needs something that cannot share a round.
-    goes_alone: bool,
+    pub goes_alone: bool,
 }
 
 impl AccountRef<'_> {
@@ -114,7 +114,7 @@ impl AccountRef<'_> {
 }
 
 impl Venue {
-    pub(crate) fn work_off_trouble(&mut self, context: &mut Context) {
+    pub fn work_off_trouble(&mut self, context: &mut Context) {
         if self.treasury.has_held_units_to_settle(&self.shared) {
             self.run_task(Task::Seizures, |it, budget| {
                 it.custody().settle_held_units(context, budget)
@@ -125,7 +125,7 @@ impl Venue {
     }
 
     /// What the leader should know, if it is not to leave losses a small share of a full thread.
-    pub(crate) fn arrears(&self) -> Arrears {
+    pub fn arrears(&self) -> Arrears {
         match self.shared.pause {
             Some(Pause::Sweep) if self.is_sweeping() && !self.sweep_awaits_a_price() => {
                 Arrears::Pause
@@ -136,7 +136,7 @@ impl Venue {
         }
     }
 
-    pub(crate) fn seize_queued(&mut self, context: &mut Context) {
+    pub fn seize_queued(&mut self, context: &mut Context) {
         self.run_task(Task::Seizures, |it, budget| it.custody().seize_queued(context, budget));
     }
 

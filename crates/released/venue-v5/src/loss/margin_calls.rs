@@ -16,19 +16,19 @@ use crate::state::account::Account;
 
 /// The multiple of maintenance margin under which an account is due a call, if it may have one.
 #[inline]
-pub(super) fn call_level(account: &Account) -> Option<Rate> {
+pub fn call_level(account: &Account) -> Option<Rate> {
     let choices = account.choices.as_ref()?;
     let may_be_called = choices.called_at.is_none() && !account.positions().is_empty();
     choices.preferences.margin_call.filter(|_| may_be_called)
 }
 
-pub(super) fn times(value: Usd, level: Rate) -> Usd {
+pub fn times(value: Usd, level: Rate) -> Usd {
     Usd(mul_div_ceil(value.0, level.wide(), Rate::ONE.wide()))
 }
 
 impl AccountMut<'_> {
     #[inline]
-    pub(super) fn call_for_margin(&mut self, context: &mut Context, standing: &Standing) {
+    pub fn call_for_margin(&mut self, context: &mut Context, standing: &Standing) {
         let Some(level) = call_level(self.account) else { return };
         let (equity, maintenance) = (standing.equity(), standing.exposure.maintenance);
         if equity < times(maintenance, level)
@@ -46,7 +46,7 @@ impl AccountMut<'_> {
     }
 
     /// Lets the next review call the account again.
-    pub(crate) fn forget_margin_call(&mut self) {
+    pub fn forget_margin_call(&mut self) {
         if let Some(at) = self.account.choices.as_mut().and_then(|it| it.called_at.take()) {
             self.note(move |queues, id| _ = queues.trouble.called.remove(&(at, id)));
         }
@@ -55,7 +55,7 @@ impl AccountMut<'_> {
 
 impl Traders {
     /// Has the accounts reviewed whose last call is a minute old.
-    pub(crate) fn renew_margin_calls(&mut self, shared: &Shared, budget: &mut Budget) {
+    pub fn renew_margin_calls(&mut self, shared: &Shared, budget: &mut Budget) {
         while let Some((at, id)) = self.queues.trouble.called.first()
             && shared.now.since(at) >= MARGIN_CALL_INTERVAL
             && budget.step()

@@ -31,12 +31,12 @@ fn units_giving(credit: Usd, asset: &AssetState, units: Amount) -> Amount {
 
 impl AccountRef<'_> {
     /// The lapsed claims of `holding` that no grace excuses.
-    pub(super) fn unexcused_claims(&self, holding: &Holding) -> Amount {
+    pub fn unexcused_claims(&self, holding: &Holding) -> Amount {
         holding.lapsed() - self.excused_claims(holding)
     }
 
     /// The used credit that has lapsed, and that no grace excuses.
-    pub(super) fn lost_credit(&self) -> Usd {
+    pub fn lost_credit(&self) -> Usd {
         self.used_credit(|holding| self.unexcused_claims(holding))
     }
 
@@ -48,18 +48,18 @@ impl AccountRef<'_> {
         self.account.holdings.iter().map(credit).sum()
     }
 
-    pub(super) fn margin_to_free(&self) -> Usd {
+    pub fn margin_to_free(&self) -> Usd {
         self.account.lapse_carry + self.lost_credit()
     }
 
     /// What the margin to free will be if every grace ends now.
-    pub(super) fn unexcused_margin_to_free(&self) -> Usd {
+    pub fn unexcused_margin_to_free(&self) -> Usd {
         self.account.lapse_carry + self.used_credit(Holding::lapsed)
     }
 
     /// How much of `amount` that leaves a claim may be unused. A seizure before a lapse, or from one that
     /// a grace excuses, takes used units first, or the debt that they paid would make a spare lock count as used.
-    pub(crate) fn unused_at_most(
+    pub fn unused_at_most(
         &self,
         place: Place,
         amount: Amount,
@@ -81,14 +81,14 @@ impl AccountRef<'_> {
 
 impl AccountMut<'_> {
     /// Notes that `amount` has been locked.
-    pub(crate) fn add_unused(&mut self, place: Place, amount: Amount) {
+    pub fn add_unused(&mut self, place: Place, amount: Amount) {
         if let Some(holding) = self.account.holding_mut(place.asset) {
             holding.unused += amount;
         }
     }
 
     /// Takes up to `most` off the unused units, and returns how much.
-    pub(crate) fn take_unused(&mut self, place: Place, most: Amount) -> Amount {
+    pub fn take_unused(&mut self, place: Place, most: Amount) -> Amount {
         self.account.holding_mut(place.asset).map_or(Amount::ZERO, |holding| {
             let taken = holding.unused.min(most);
             holding.unused -= taken;
@@ -97,7 +97,7 @@ impl AccountMut<'_> {
     }
 
     /// Notes that the account has taken new risk, or withdrawn, on all the credit that it has.
-    pub(crate) fn use_credit(&mut self) {
+    pub fn use_credit(&mut self) {
         for holding in self.account.holdings.iter_mut() {
             holding.unused = holding.unused.min(creditless(holding, &self.shared.listings));
         }
@@ -108,7 +108,7 @@ impl AccountMut<'_> {
     }
 
     /// Lowers the margin to free to what the account may yet need. Returns whether any is left.
-    pub(super) fn review_lapses(&mut self, standing: &Standing) -> bool {
+    pub fn review_lapses(&mut self, standing: &Standing) -> bool {
         if !standing.has_lapsed && self.account.lapse_carry == Usd::ZERO {
             return false;
         }
@@ -144,7 +144,7 @@ impl AccountMut<'_> {
 
     /// Keeps in the margin to free the credit of a used `amount` that leaves a lapsed claim. What is
     /// seized is left out, unless closes have freed it already: it pays a debt, and so supports no margin.
-    pub(crate) fn carry_lapsed(&mut self, place: Place, amount: Amount, change: ClaimChange) {
+    pub fn carry_lapsed(&mut self, place: Place, amount: Amount, change: ClaimChange) {
         let credit = self.shared.listings[place.asset].credit(amount);
         let carry = &mut self.account.lapse_carry;
         *carry += match change {
@@ -155,7 +155,7 @@ impl AccountMut<'_> {
     }
 
     /// Takes what a forced close has freed of its `initial` margin off the margin to free.
-    pub(super) fn count_freed(&mut self, initial: Usd) {
+    pub fn count_freed(&mut self, initial: Usd) {
         let freed = initial - self.account.exposure(&self.shared.listings).initial;
         // A liquidation frees nothing toward a lapse that has yet to come.
         self.account.lapse_carry -= freed.min(self.read().margin_to_free().max(Usd::ZERO));

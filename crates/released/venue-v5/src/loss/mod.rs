@@ -4,20 +4,20 @@
 //! (`backstop`), and then to opposite holders (`deleveraging`). What the fund cannot bear ends in a
 //! `write_down`.
 
-pub(crate) mod backstop;
-mod closing;
-mod deferral;
-mod deleveraging;
-pub(crate) mod fund;
-mod lapses;
-mod last_seizure;
-pub(crate) mod liquidation;
-mod margin_calls;
-mod margin_to_free;
-pub(crate) mod proceeds;
-pub(crate) mod review;
-mod rounds;
-mod seizing;
-pub(crate) mod sweep;
-pub(crate) mod watch;
-pub(crate) mod write_down;
+pub mod backstop;
+pub mod closing;
+pub mod deferral;
+pub mod deleveraging;
+pub mod fund;
+pub mod lapses;
+pub mod last_seizure;
+pub mod liquidation;
+pub mod margin_calls;
+pub mod margin_to_free;
+pub mod proceeds;
+pub mod review;
+pub mod rounds;
+pub mod seizing;
+pub mod sweep;
+pub mod watch;
+pub mod write_down;

@@ -12,32 +12,32 @@ use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Proceeds {
-    by_account: Sorted<AccountId, Own>,
+pub struct Proceeds {
+    pub by_account: Sorted<AccountId, Own>,
     /// Whether the write-down that is under way has taken all gains, and so takes proceeds.
-    pub(super) are_taken: bool,
+    pub are_taken: bool,
     /// Whether it has left gains that are in doubt, and so takes no proceeds.
-    pub(super) gains_remain: bool,
+    pub gains_remain: bool,
     /// The owners whose cash this block has changed.
     #[borsh(skip)]
-    changed: Vec<AccountId>,
+    pub changed: Vec<AccountId>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Own {
-    proceeds: Usd,
+pub struct Own {
+    pub proceeds: Usd,
     /// The open loss that other cash has paid for. That cash cannot also bear a realised loss.
-    paid_loss: Usd,
+    pub paid_loss: Usd,
     /// What is left of the positions that it was paid on. A payment clears this until its block ends.
-    paid_on: Option<Vec<OpenLoss>>,
+    pub paid_on: Option<Vec<OpenLoss>>,
 }
 
 /// One position's open loss. A gain is negative.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct OpenLoss {
-    market: MarketId,
-    size: Size,
-    loss: Usd,
+pub struct OpenLoss {
+    pub market: MarketId,
+    pub size: Size,
+    pub loss: Usd,
 }
 
 impl OpenLoss {
@@ -69,7 +69,7 @@ impl Own {
 
 impl Proceeds {
     /// The part of an account's balance that a write-down leaves alone.
-    pub(super) fn spared(&self, id: AccountId) -> Usd {
+    pub fn spared(&self, id: AccountId) -> Usd {
         self.by_account
             .get(&id)
             .map(|it| it.proceeds)
@@ -78,7 +78,7 @@ impl Proceeds {
     }
 
     /// Returns whether any were being spared.
-    pub(super) fn begin_taking(&mut self) -> bool {
+    pub fn begin_taking(&mut self) -> bool {
         !self.by_account.is_empty()
             && !self.gains_remain
             && !std::mem::replace(&mut self.are_taken, true)
@@ -113,7 +113,7 @@ impl Proceeds {
 impl Custody<'_> {
     /// Cuts proceeds to what their owners still have. A loss counts once it is in both cash and
     /// balance, so neither a passing price nor the close of a hedge's losing leg uses them up.
-    pub(crate) fn drop_lost_proceeds(&mut self) {
+    pub fn drop_lost_proceeds(&mut self) {
         for id in BTreeSet::from_iter(std::mem::take(&mut self.traders.queues.proceeds.changed)) {
             let owner = self.account(id);
             let balance = owner.last_standing().balance;
@@ -134,7 +134,7 @@ impl Custody<'_> {
 
 impl AccountMut<'_> {
     /// Must be called once the account has the seizure's cash.
-    pub(crate) fn count_proceeds(&mut self, seizure: &Seizure) {
+    pub fn count_proceeds(&mut self, seizure: &Seizure) {
         match seizure.reason {
             _ if seizure.value == Usd::ZERO => {}
             SeizureReason::Lapse => self.add_proceeds(seizure.value),
@@ -158,7 +158,7 @@ impl AccountMut<'_> {
 
     /// Cash that is withdrawn or taken back comes out of proceeds first. A seizure that is repriced
     /// upward adds to them.
-    pub(crate) fn spend_proceeds(&mut self, change: Usd, reason: CashReason) {
+    pub fn spend_proceeds(&mut self, change: Usd, reason: CashReason) {
         use CashReason::{LateSeizure, Payout, PayoutCut, Restated, Transfer};
         let leaves = matches!(
             reason,

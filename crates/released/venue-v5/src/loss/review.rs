@@ -48,20 +48,20 @@ const QUEUED_MAX: u64 = 4_096;
 
 /// The accounts that the venue has work to do on.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Trouble {
-    pub(super) seizing: Queue,
-    pub(super) closing: Queue,
+pub struct Trouble {
+    pub seizing: Queue,
+    pub closing: Queue,
     /// Everyone in breach or with a lapsed claim, and how many are due another review.
-    watched: Queue,
-    due: u64,
+    pub watched: Queue,
+    pub due: u64,
     /// How many accounts are in breach with something left to seize or close, and not excused.
     pub in_breach: u64,
-    rechecked: Stamp,
+    pub rechecked: Stamp,
     /// Where the round has got to, and how many accounts it has not seen since prices moved.
-    next: u32,
-    unseen: u32,
+    pub next: u32,
+    pub unseen: u32,
     /// The accounts that have had a margin call and may not yet have another, oldest first.
-    pub(super) called: Sorted<(Stamp, AccountId)>,
+    pub called: Sorted<(Stamp, AccountId)>,
 }
 
 impl Trouble {
@@ -86,7 +86,7 @@ impl Trouble {
 impl Venue {
     /// Rechecks when something has `changed`, and once a `pace` for those who wait for the book.
     /// Returns whether it did. A pause puts it off, as the end of one counts as a change.
-    pub(crate) fn recheck(&mut self, context: &Context, changed: bool) -> bool {
+    pub fn recheck(&mut self, context: &Context, changed: bool) -> bool {
         self.shared.listings.copy_marks();
         // A search is charged for all that it finds, so it must find the same with any watch.
         self.traders.queues.touched.iter().for_each(|id| self.traders.queues.watch.suspect(*id));
@@ -118,14 +118,14 @@ impl Venue {
     }
 
     #[inline]
-    pub(crate) fn review_touched(&mut self, context: &mut Context) {
+    pub fn review_touched(&mut self, context: &mut Context) {
         self.traders.review_touched(context, &self.shared);
     }
 }
 
 impl Traders {
     /// Looks for breaches among the accounts that have not been seen since prices moved.
-    pub(crate) fn continue_round(
+    pub fn continue_round(
         &mut self,
         context: &Context,
         shared: &Shared,
@@ -156,7 +156,7 @@ impl Traders {
     }
 
     /// Has all the accounts `among` that are past `line` reviewed.
-    pub(super) fn find_past(
+    pub fn find_past(
         &mut self,
         context: &Context,
         shared: &Shared,
@@ -222,7 +222,7 @@ impl Traders {
     }
 
     /// Judges every account once, so that the first block after loading need not.
-    pub(crate) fn arm_all(&mut self, shared: &Shared) {
+    pub fn arm_all(&mut self, shared: &Shared) {
         let accounts = self.accounts.len();
         self.queues.watch.cover(accounts);
         let share = accounts.div_ceil(ARMING_THREADS).max(ARMED_PER_THREAD_MIN);
@@ -242,7 +242,7 @@ impl Traders {
     ///
     /// One that has lately paid and waits for a turn to be closed is passed over, since that turn seizes
     /// its debt. Otherwise a long queue would be seized at every price, which leaves little for closing it.
-    pub(crate) fn revisit_watched(&mut self, shared: &Shared, budget: &mut Budget) {
+    pub fn revisit_watched(&mut self, shared: &Shared, budget: &mut Budget) {
         let Queues { trouble, touched, .. } = &mut self.queues;
         while trouble.due > 0 && !budget.is_spent() {
             trouble.due -= 1;
@@ -264,7 +264,7 @@ impl Traders {
         }
     }
 
-    pub(crate) fn review_touched(&mut self, context: &mut Context, shared: &Shared) {
+    pub fn review_touched(&mut self, context: &mut Context, shared: &Shared) {
         if self.queues.touched.is_empty() {
             return;
         }
@@ -283,7 +283,7 @@ impl Traders {
 
 impl AccountMut<'_> {
     /// Notes that the account has changed. Its debts are counted now, and it is reviewed later.
-    pub(crate) fn touch(&mut self) {
+    pub fn touch(&mut self) {
         if self.id != FUND {
             self.queues.watch.warm(self.id);
             self.account.remember_exposure(&self.shared.listings);
@@ -294,7 +294,7 @@ impl AccountMut<'_> {
     }
 
     /// Reviews the account now if it has just been touched, while its row is at hand.
-    pub(crate) fn review_if_touched(&mut self, context: &mut Context) {
+    pub fn review_if_touched(&mut self, context: &mut Context) {
         let id = self.id;
         while self.queues.touched().last() == Some(&id) {
             while self.queues.touched().pop_if(|it| *it == id).is_some() {}

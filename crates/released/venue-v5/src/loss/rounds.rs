@@ -24,7 +24,7 @@ use crate::trading::pass::Job;
 const ORDER_STEPS: usize = 12;
 
 /// An account's turn to be closed.
-pub(super) struct Turn {
+pub struct Turn {
     pub id: AccountId,
     pub goal: Goal,
     pub close: Option<Close>,
@@ -39,12 +39,12 @@ impl ForAccount for Turn {
 }
 
 /// One market's orders in a round.
-struct ForcedOrders<'a> {
-    takers: &'a [Taker],
+pub struct ForcedOrders<'a> {
+    pub takers: &'a [Taker],
     /// Their places among `takers`, and what each has taken.
-    orders: &'a mut [(usize, Taken)],
-    done: usize,
-    budget: Budget,
+    pub orders: &'a mut [(usize, Taken)],
+    pub done: usize,
+    pub budget: Budget,
 }
 
 impl ForcedOrders<'_> {
@@ -81,7 +81,7 @@ impl Job for ForcedOrders<'_> {
 impl Exchange<'_> {
     /// Gives each account its turn, and leaves it touched unless it must wait for the book. They are in
     /// order of account.
-    pub(super) fn take_turns(
+    pub fn take_turns(
         &mut self,
         context: &mut Context,
         mut turns: Vec<Turn>,
@@ -162,7 +162,7 @@ impl Exchange<'_> {
     }
 
     /// Offers the fund's positions to the book.
-    pub(crate) fn unwind_fund(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn unwind_fund(&mut self, context: &mut Context, budget: &mut Budget) {
         let offers = self.traders.accounts[FUND].positions().nets().filter_map(|position| {
             let (market, side) = (&self.shared.listings[position.market], position.closing_side());
             let limit = unwinding_limit(market, side, &self.shared.listings.fee_tiers);

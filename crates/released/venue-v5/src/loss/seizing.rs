@@ -13,7 +13,7 @@ use crate::shards::Shard;
 use crate::state::account::AccountId;
 
 /// What an account's turn comes to.
-enum Decision {
+pub enum Decision {
     Seize(Plan),
     /// It has nothing to seize, and needs something else.
     Close,
@@ -23,7 +23,7 @@ enum Decision {
 impl Custody<'_> {
     /// During a sweep only debts are seized. That leaves solvency as it was, so it changes neither whom
     /// the sweep closes nor where. Whatever else an account needs is found by the recheck after the pause.
-    pub(crate) fn seize_queued(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn seize_queued(&mut self, context: &mut Context, budget: &mut Budget) {
         while !budget.is_spent() && !self.traders.queues.trouble.seizing.is_empty() {
             let mut ids = self.traders.queues.trouble.seizing.run(budget.left());
             let (mut plans, served) = self.plan_debtors(context, &mut ids, budget);
@@ -34,7 +34,7 @@ impl Custody<'_> {
     }
 
     /// Plans for the first of `ids`, which are in order. Also returns for how many there was `budget`.
-    pub(super) fn plan_debtors(
+    pub fn plan_debtors(
         &mut self,
         context: &mut Context,
         ids: &mut [AccountId],

@@ -46,48 +46,48 @@ const TOGETHER: Rate = Rate(1_000);
 const STEPS_PER_POSITION: usize = 2;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Sweep {
+pub struct Sweep {
     /// After a large jump: the next account to search.
-    search: Option<u32>,
+    pub search: Option<u32>,
     /// What is left of the positions that the anchors have stopped for.
-    closings: Vec<Closing>,
+    pub closings: Vec<Closing>,
 }
 
 /// What the current sweep keeps about accounts.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Swept {
+pub struct Swept {
     /// The bankrupt accounts that have something to close, by how far they get, and the reverse.
-    queue: Sorted<(i128, AccountId)>,
-    reach: PerAccount<i128>,
+    pub queue: Sorted<(i128, AccountId)>,
+    pub reach: PerAccount<i128>,
     /// The debtors that gain by this move. Their debts count at the anchors until it ends. Accounts
     /// whose claims are to be sealed wait here too.
-    pub(super) recovering: Sorted<AccountId>,
+    pub recovering: Sorted<AccountId>,
     /// The accounts that are bankrupt unless their added units get a price that is awaited.
-    awaiting: Sorted<AccountId>,
+    pub awaiting: Sorted<AccountId>,
     /// The accounts that have locked, topped up or extended since prices stopped.
-    relocked: Sorted<AccountId>,
+    pub relocked: Sorted<AccountId>,
     /// What this move had added to the contracts and claims that each holder has given up in it.
-    pub(super) realised: PerAccount<Usd>,
+    pub realised: PerAccount<Usd>,
 }
 
 /// The move in prices or funding that is being swept.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Move {
+pub struct Move {
     /// Whether anything has moved since the last sweep ended.
     pub has_begun: bool,
     /// Whether the sweep has accounts left to find or close.
     pub is_unfinished: bool,
     /// How much of the whole way the anchors have gone.
-    progress: i128,
+    pub progress: i128,
     /// The funding that each long contract has paid in it.
     pub funding: Sorted<MarketId, FinePrice>,
 }
 
 /// A share of what is left of the way: `part` ÷ `whole`, from 0 to 1.
 #[derive(Clone, Copy)]
-struct Fraction {
-    part: i128,
-    whole: i128,
+pub struct Fraction {
+    pub part: i128,
+    pub whole: i128,
 }
 
 impl Fraction {
@@ -128,7 +128,7 @@ impl Swept {
         }
     }
 
-    pub(super) fn realise(&mut self, id: AccountId, gain: Usd) {
+    pub fn realise(&mut self, id: AccountId, gain: Usd) {
         *self.realised.entry(id).get_or_insert_default() += gain;
     }
 }
@@ -149,14 +149,14 @@ impl AccountRef<'_> {
     }
 
     /// What an account's balance at the marks exceeds its balance at the anchors by.
-    pub(super) fn gain_from_anchors(&self) -> Usd {
+    pub fn gain_from_anchors(&self) -> Usd {
         if !self.shared.current_move.has_begun {
             return Usd::ZERO;
         }
         self.account.positions().nets().map(|it| self.gain_from_anchor(it)).sum()
     }
 
-    pub(super) fn gain_from_anchor(&self, position: NetPosition) -> Usd {
+    pub fn gain_from_anchor(&self, position: NetPosition) -> Usd {
         let market = &self.shared.listings[position.market];
         value_floor(position.size, market.mark()) - fine_value_floor(position.size, market.anchor)
     }
@@ -218,7 +218,7 @@ impl AccountMut<'_> {
     }
 
     /// Gives the account its place in the queue, or takes it out. `solvency` is at the marks.
-    pub(super) fn queue_for_sweep(&mut self, solvency: Usd) {
+    pub fn queue_for_sweep(&mut self, solvency: Usd) {
         let mut fraction = self.read().runs_out(solvency);
         let awaits = fraction.take_if(|_| self.read().awaits_price_of_added_units()).is_some();
         let reach = fraction.map(|it| it.between(self.shared.current_move.progress, WHOLE_WAY));
@@ -232,14 +232,14 @@ impl AccountMut<'_> {
     }
 
     /// A sweep may yet close the account at the anchors, where a loss may rest on its lapsed claims.
-    pub(super) fn seal_after_sweep(&mut self) {
+    pub fn seal_after_sweep(&mut self) {
         match self.shared.current_move.has_begun {
             true => self.note(|queues, id| queues.swept.recovering.add(id)),
             false => self.seal_lapsed(),
         }
     }
 
-    pub(crate) fn note_lock_in_sweep(&mut self) {
+    pub fn note_lock_in_sweep(&mut self) {
         if self.shared.current_move.is_unfinished {
             self.note(|queues, id| queues.swept.relocked.add(id));
         }
@@ -250,7 +250,7 @@ impl AccountMut<'_> {
     /// Units that were added without a price fetch more than they count for, so they must not pay a
     /// debt that the sweep would cut. Nor may anyone who has seen an asset fall since prices stopped
     /// lock it, or extend another lien past it, and pay with it at the old price.
-    pub(super) fn can_pay_during_sweep(&self, standing: &Standing) -> bool {
+    pub fn can_pay_during_sweep(&self, standing: &Standing) -> bool {
         let mut prices =
             self.account.holdings.iter().map(|it| &self.shared.listings[it.asset].pricing);
         let may_have_chosen = self.queues.swept.relocked.contains_key(&self.id)
@@ -259,7 +259,7 @@ impl AccountMut<'_> {
     }
 
     /// Remembers what this move added to the units of a seizure, which decides who is hedged.
-    pub(crate) fn count_seizure_in_sweep(&mut self, seizure: &Seizure) {
+    pub fn count_seizure_in_sweep(&mut self, seizure: &Seizure) {
         let asset = &self.shared.listings[seizure.asset];
         if self.shared.current_move.is_unfinished && asset.pricing.before != asset.pricing.price {
             let gain = asset.gain_in_move(seizure.amount);
@@ -270,7 +270,7 @@ impl AccountMut<'_> {
 
 impl Venue {
     /// Notes that prices have just moved. After a large jump, the sweep does the search itself.
-    pub(crate) fn begin_sweep(&mut self) {
+    pub fn begin_sweep(&mut self) {
         let jumped = |pricing: &Pricing| {
             let before = pricing.before.wide();
             before > 0 && gap(pricing.before, pricing.price).wide() * MICRO >= before * JUMP.wide()
@@ -287,14 +287,14 @@ impl Venue {
     }
 
     /// Whether the sweep can do nothing until a price is reported, or the wait for it ends.
-    pub(crate) fn sweep_awaits_a_price(&self) -> bool {
+    pub fn sweep_awaits_a_price(&self) -> bool {
         let first =
             self.traders.queues.swept.awaiting.first().filter(|_| !self.sweep.is_searching());
         first.is_some_and(|id| self.account(id).awaits_price_of_added_units())
     }
 
     /// Starts or continues a sweep.
-    pub(crate) fn sweep_bankrupt(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn sweep_bankrupt(&mut self, context: &mut Context, budget: &mut Budget) {
         if self.shared.pause == Some(Pause::Restored) {
             return;
         }

@@ -26,36 +26,36 @@ const OUTLIER_RATIO: u64 = 4;
 const OUTLIER_MIN: u64 = WHOLE / 400;
 
 /// A search passes over this many accounts at once if none of them is due.
-pub(super) const GROUP: usize = 32;
+pub const GROUP: usize = 32;
 
 /// What an account must not be carried past unseen.
 #[derive(Clone, Copy)]
-pub(crate) enum Threshold {
+pub enum Threshold {
     Breach,
     Bankruptcy,
 }
 
 #[derive(Default)]
-pub(crate) struct Watch {
-    odometer: u64,
+pub struct Watch {
+    pub odometer: u64,
     /// One for each line.
-    alarms: [Alarms; 2],
+    pub alarms: [Alarms; 2],
 }
 
 /// Shards arm their own accounts side by side. No two may search the same group at once.
 #[derive(Default)]
-struct Alarms {
+pub struct Alarms {
     /// For each account, the reading at which it must be looked at again.
-    each: Vec<AtomicU64>,
+    pub each: Vec<AtomicU64>,
     /// For each group of accounts, a reading that none of theirs is before.
-    soonest: Vec<AtomicU64>,
+    pub soonest: Vec<AtomicU64>,
 }
 
 /// One block's relative moves.
 #[derive(Default)]
-pub(crate) struct Moves {
-    markets: Vec<(MarketId, u64)>,
-    assets: u64,
+pub struct Moves {
+    pub markets: Vec<(MarketId, u64)>,
+    pub assets: u64,
 }
 
 impl Clone for Watch {

@@ -28,23 +28,23 @@ const SPACING: Span = Span::seconds(60);
 const MARK_WAIT: Span = Span::seconds(80);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct WriteDowns {
+pub struct WriteDowns {
     /// What each account has given and not had back, and the sum of that.
-    owed: Sorted<AccountId, Usd>,
-    total: Usd,
+    pub owed: Sorted<AccountId, Usd>,
+    pub total: Usd,
     /// The next is due `SPACING` after this: when the last began, or later if none was due by then.
-    began: Stamp,
-    round: Option<Round>,
-    repayment: Option<Repayment>,
+    pub began: Stamp,
+    pub round: Option<Round>,
+    pub repayment: Option<Repayment>,
 }
 
 /// A write-down goes round all accounts twice: to add up their gains, and to take its share.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Round {
-    next: AccountId,
-    gains: Usd,
+pub struct Round {
+    pub next: AccountId,
+    pub gains: Usd,
     /// What the second round takes.
-    loss: Option<Usd>,
+    pub loss: Option<Usd>,
 }
 
 impl Round {
@@ -52,7 +52,7 @@ impl Round {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-enum Repayment {
+pub enum Repayment {
     Due,
     /// The accounts from `next` on are still to get their shares of `value`, out of `owed`.
     Paying {
@@ -113,7 +113,7 @@ fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
 
 /// What a write-down knows of the prices that decide who has gains.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum GainPrices {
+pub enum GainPrices {
     /// What holders would lose at the worse values of the marks that are suspect or old, and may stay so.
     AtStake(Usd),
     /// A price is about to come into force.
@@ -121,7 +121,7 @@ pub(crate) enum GainPrices {
 }
 
 impl Venue {
-    pub(crate) fn gain_prices(&self) -> GainPrices {
+    pub fn gain_prices(&self) -> GainPrices {
         let Shared { listings, awaited_prices, old_prices, .. } = &self.shared;
         let in_doubt =
             listings.markets.iter().filter(|it| it.pricing.in_doubt() && it.takes_reports());
@@ -158,7 +158,7 @@ impl AccountRef<'_> {
 
 impl Custody<'_> {
     /// Starts or continues a write-down.
-    pub(crate) fn write_down(
+    pub fn write_down(
         &mut self,
         context: &mut Context,
         prices: GainPrices,
@@ -214,7 +214,7 @@ impl Custody<'_> {
     }
 
     /// What the fund must still repay, whatever becomes of its value.
-    pub(crate) fn promised_repayment(&self) -> Usd {
+    pub fn promised_repayment(&self) -> Usd {
         match self.shared.has(Change::EqualRepayment) {
             true => self.treasury.write_downs.unpaid(),
             false => Usd::ZERO,
@@ -267,7 +267,7 @@ impl Custody<'_> {
     }
 
     /// Starts or continues a repayment. One that has begun is finished, so that all get the same share.
-    pub(crate) fn repay(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn repay(&mut self, context: &mut Context, budget: &mut Budget) {
         let Some(repayment) = self.treasury.write_downs.repayment.take() else { return };
         let before = self.treasury.write_downs.total;
         let spare = self.reckon().drawable() - self.awaiting_write_off();

@@ -28,22 +28,22 @@ use super::volume::Volume;
 /// An account's place in the list. Once it is closed, the next new account takes that place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct AccountId(pub u32);
+pub struct AccountId(pub u32);
 
 /// The insurance fund, which also collects fees.
-pub(crate) const FUND: AccountId = AccountId(0);
+pub const FUND: AccountId = AccountId(0);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
-pub(crate) struct Account {
+pub struct Account {
     pub key: Key,
     pub cash: Usd,
-    positions: Positions,
+    pub positions: Positions,
     /// Its orders that may add to a position.
-    quotes: ByMarket<Quote, 1>,
+    pub quotes: ByMarket<Quote, 1>,
     /// Its reduce-only orders, by market and purpose.
-    exits: Vec<Quote>,
-    orders: OpenOrders,
+    pub exits: Vec<Quote>,
+    pub orders: OpenOrders,
     pub options: Option<Box<Options>>,
     pub holdings: Holdings,
     /// Most accounts have made none.
@@ -69,21 +69,21 @@ pub(crate) struct Account {
     /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
     /// next is charged.
     #[borsh(skip)]
-    memo: (u64, Exposure),
+    pub memo: (u64, Exposure),
 }
 
 // Every order fetches its account's whole row, which is 15 cache lines.
 const _: () = assert!(size_of::<Account>() <= 960);
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Choices {
+pub struct Choices {
     pub preferences: Preferences,
     /// When it had a margin call, until it may have another.
     pub called_at: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BadDebt {
+pub struct BadDebt {
     /// What is owed beyond all that can be seized.
     pub certain: Usd,
     /// What is owed and can be seized only over stale links.
@@ -472,16 +472,16 @@ fn find_exit(exits: &[Quote], market: MarketId, purpose: Purpose) -> Result<usiz
 
 /// The open accounts. Only a proven lock opens one, and it is closed when it is empty.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Accounts {
-    list: Table<Account>,
+pub struct Accounts {
+    pub list: Table<Account>,
     #[borsh(skip)]
-    ids: Lookup<Key, AccountId, InHalves>,
+    pub ids: Lookup<Key, AccountId, InHalves>,
     /// The places of closed accounts. Each holds a blank, which has the fund's key.
     #[borsh(skip)]
-    vacant: Sorted<AccountId>,
+    pub vacant: Sorted<AccountId>,
     /// In order of key, which keeps those of one parent together.
     #[borsh(skip)]
-    sub_accounts: Sorted<Key, AccountId>,
+    pub sub_accounts: Sorted<Key, AccountId>,
 }
 
 impl Accounts {

@@ -8,17 +8,17 @@ use wire::{Key, OrderId};
 use super::collections::Sorted;
 
 /// How many revocations had been made. It tells a key's revoked orders from those of its next approval.
-type Epoch = u64;
+pub type Epoch = u64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index)]
-pub(crate) struct AgentsOrders {
-    signers: Sorted<OrderId, (Key, Epoch)>,
+pub struct AgentsOrders {
+    pub signers: Sorted<OrderId, (Key, Epoch)>,
     /// The agents that still have revoked orders, which are those before an epoch.
-    revoked: Sorted<Key, Epoch>,
-    epoch: Epoch,
+    pub revoked: Sorted<Key, Epoch>,
+    pub epoch: Epoch,
     #[borsh(skip)]
-    by_signer: Sorted<(Key, Epoch, OrderId)>,
+    pub by_signer: Sorted<(Key, Epoch, OrderId)>,
 }
 
 impl AgentsOrders {

@@ -8,22 +8,22 @@ use super::collections::Sorted;
 use super::staleness::{Limits, Staleness};
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct AwaitedLinks {
+pub struct AwaitedLinks {
     /// For each link that was fresh at a recent interruption, or just before: how much longer it may
     /// be awaited.
-    allowed: Sorted<LedgerId, Span>,
+    pub allowed: Sorted<LedgerId, Span>,
     /// Those of them that are not fresh.
-    links: Sorted<LedgerId>,
-    staleness: Sorted<LedgerId, Staleness>,
+    pub links: Sorted<LedgerId>,
+    pub staleness: Sorted<LedgerId, Staleness>,
     /// How much longer liquidations wait for top-ups that were made during the last outage.
     pub top_ups: Span,
     /// For each link that has not been fresh since an outage: what is left of its time to answer.
-    unanswered: Sorted<LedgerId, Span>,
+    pub unanswered: Sorted<LedgerId, Span>,
 }
 
 /// For each price that an outage or a change of reporters has made old: how much longer it may be awaited.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AwaitedPrices(Sorted<Priced, Span>);
+pub struct AwaitedPrices(pub Sorted<Priced, Span>);
 
 impl AwaitedLinks {
     /// Follows one link into a block that comes `elapsed` after the last. The end of a restore's

@@ -6,7 +6,7 @@ use wire::{Amount, AssetId, Key, Stamp};
 use super::collections::Sorted;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BeforeFall {
+pub struct BeforeFall {
     /// What the owner held before the first such lock.
     pub units: Amount,
     pub last_lock: Stamp,
@@ -14,7 +14,7 @@ pub(crate) struct BeforeFall {
 
 /// The owners who have locked more while the price was in doubt, or a report was overdue.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BeforeFalls(Sorted<(AssetId, Key), BeforeFall>);
+pub struct BeforeFalls(pub Sorted<(AssetId, Key), BeforeFall>);
 
 impl BeforeFalls {
     #[inline]

@@ -12,7 +12,7 @@ use super::stops::Stops;
 use super::trades::Trades;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Book {
+pub struct Book {
     pub depth: Depth,
     pub stops: Stops,
     pub open_interest: Size,

@@ -14,7 +14,7 @@ use super::stops::{Due, Soonest};
 const INDEXING_THREADS: u32 = 6;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Books {
+pub struct Books {
     pub markets: Vec<Book>,
     /// The market whose stops are next served first.
     pub next_to_fire: u16,

@@ -12,11 +12,11 @@ const WAIT_MAX: Span = Span::millis(500);
 const QUEUED_MAX: Span = Span::seconds(1);
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Breaches {
+pub struct Breaches {
     /// When it last fell into breach, or had its debt seized for one.
-    latest: Stamp,
+    pub latest: Stamp,
     /// Whether its whole debt has been seized at some time in this run.
-    has_paid: bool,
+    pub has_paid: bool,
 }
 
 impl Breaches {

@@ -13,7 +13,7 @@ const WORD: usize = u64::BITS as usize;
 const WORDS: usize = 8;
 
 /// Something that an account has at most one of in each market.
-pub(crate) trait PerMarket: Copy + Default {
+pub trait PerMarket: Copy + Default {
     fn market(&self) -> MarketId;
 
     /// Whether it is the same as having none.
@@ -23,7 +23,7 @@ pub(crate) trait PerMarket: Copy + Default {
 /// A list in order of market, which keeps up to `N` items in its owner's row. A bitmap in the row finds the first
 /// markets without a search, each step of which could miss the cache.
 #[derive(Clone)]
-pub(crate) enum ByMarket<T: PerMarket, const N: usize> {
+pub enum ByMarket<T: PerMarket, const N: usize> {
     Few {
         items: [T; N],
         len: u8,

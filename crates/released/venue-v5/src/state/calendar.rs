@@ -17,14 +17,14 @@ const STEP: u64 = 64;
 const LEDGERS_APART: u64 = 4;
 
 /// An expiry and a serial.
-pub(crate) type Date = (Height, u64);
+pub type Date = (Height, u64);
 
 #[derive(Clone, Default)]
-pub(crate) struct Calendar {
-    liens: Stripes<(LedgerId, Date), (), 0>,
-    steps: Sorted<(LedgerId, u64)>,
+pub struct Calendar {
+    pub liens: Stripes<(LedgerId, Date), (), 0>,
+    pub steps: Sorted<(LedgerId, u64)>,
     /// The liens that are yet to be added or removed, in turn, and whether each is added.
-    changes: Vec<(LedgerId, Date, bool)>,
+    pub changes: Vec<(LedgerId, Date, bool)>,
 }
 
 impl Grouped for (LedgerId, Date) {

@@ -16,14 +16,14 @@ use super::stripes::Stripe;
 use super::sums::Sums;
 
 /// Most accounts have no more claims than this.
-pub(super) const CLAIMS_IN_ROW: usize = 3;
+pub const CLAIMS_IN_ROW: usize = 3;
 
-pub(crate) type ClaimedRow = Stripe<Place, Claimed, CLAIMS_IN_ROW>;
+pub type ClaimedRow = Stripe<Place, Claimed, CLAIMS_IN_ROW>;
 /// Few accounts have an unconfirmed seizure at once, so it keeps none in the row.
-pub(crate) type SeizedRow = Stripe<(Place, SeizureId), Seizure, 0>;
+pub type SeizedRow = Stripe<(Place, SeizureId), Seizure, 0>;
 
 /// Where some accounts' claims are kept. An account that has never had any may have no row.
-pub(crate) trait ClaimRows: Sync {
+pub trait ClaimRows: Sync {
     fn claimed(&self, id: AccountId) -> Option<&ClaimedRow>;
     fn seized(&self, id: AccountId) -> Option<&SeizedRow>;
     fn rare(&self) -> &Rare;
@@ -35,17 +35,17 @@ pub(crate) trait ClaimRows: Sync {
 
 /// What so few accounts have that it is kept in trees, and not in rows. It is cheap to clone.
 #[derive(Clone, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(crate) struct Rare {
+pub struct Rare {
     pub before_falls: BeforeFalls,
     #[borsh(skip)]
-    pub(super) sums: Sums,
+    pub sums: Sums,
     #[borsh(skip)]
     pub provisional: Provisional,
 }
 
 /// A change to one account's part of [`Rare`].
 #[derive(Clone, Copy)]
-pub(crate) enum Amendment {
+pub enum Amendment {
     Sum { place: Place, added: Tally, removed: Tally },
     LockAfterFall { asset: AssetId, owner: Key, units: Amount, now: Stamp },
     SeizureAfterFall { asset: AssetId, owner: Key, amount: Amount },
@@ -54,7 +54,7 @@ pub(crate) enum Amendment {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum IndexChange {
+pub enum IndexChange {
     Remember(Place),
     Forget(Place),
     Seized(Place, SeizureId),
@@ -62,7 +62,7 @@ pub(crate) enum IndexChange {
 }
 
 impl Rare {
-    pub(super) fn amend(&mut self, amendment: Amendment) {
+    pub fn amend(&mut self, amendment: Amendment) {
         match amendment {
             Amendment::Sum { place, added, removed } => self.sums.change(place, added, removed),
             Amendment::LockAfterFall { asset, owner, units, now } => {
@@ -145,7 +145,7 @@ impl dyn ClaimRows + '_ {
         self.seizures_between((place, place)).map(|(_, seizure)| seizure)
     }
 
-    pub(super) fn seizures_between(
+    pub fn seizures_between(
         &self,
         (first, last): (Place, Place),
     ) -> impl Iterator<Item = (Place, Seizure)> {
@@ -170,7 +170,7 @@ impl dyn ClaimRows + '_ {
         (sum, count)
     }
 
-    pub(super) fn tallies_between(
+    pub fn tallies_between(
         &self,
         span: (Place, Place),
     ) -> impl Iterator<Item = (Place, Tally)> {
@@ -187,7 +187,7 @@ impl dyn ClaimRows + '_ {
         }
     }
 
-    pub(super) fn sum_if_large(&mut self, id: AccountId) {
+    pub fn sum_if_large(&mut self, id: AccountId) {
         let is_large = self.claimed(id).is_some_and(Stripe::is_large)
             || self.seized(id).is_some_and(Stripe::is_large);
         if is_large && !self.rare().sums.covers(id) {

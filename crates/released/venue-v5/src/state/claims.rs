@@ -23,11 +23,11 @@ use super::sums::Sums;
 use super::totals::AssetTotals;
 
 /// An account with this many claims surely has them added up by expiry. One with fewer may too.
-pub(crate) const SUMMED_FROM: u32 = LIST_MAX as u32 + 1;
+pub const SUMMED_FROM: u32 = LIST_MAX as u32 + 1;
 
 /// Everything that is known of a lien, in the order that claims are kept in.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Place {
+pub struct Place {
     pub account: AccountId,
     pub asset: AssetId,
     pub expiry: Height,
@@ -36,27 +36,27 @@ pub(crate) struct Place {
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Claimed {
+pub struct Claimed {
     pub amount: Amount,
     /// The stage that its owner was last told.
     pub told: Stage,
 }
 
 #[derive(Clone, Default, BorshSerialize)]
-pub(crate) struct Claims {
-    pub(super) claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
-    pub(super) seized: Stripes<(Place, SeizureId), Seizure, 0>,
+pub struct Claims {
+    pub claimed: Stripes<Place, Claimed, CLAIMS_IN_ROW>,
+    pub seized: Stripes<(Place, SeizureId), Seizure, 0>,
     pub rare: Rare,
     #[borsh(skip)]
-    places: Lookup<LienId, Place, InRuns>,
+    pub places: Lookup<LienId, Place, InRuns>,
     #[borsh(skip)]
-    seized_places: Lookup<SeizureId, (Place, SeizureId), InRuns>,
+    pub seized_places: Lookup<SeizureId, (Place, SeizureId), InRuns>,
     #[borsh(skip)]
     pub calendar: Calendar,
 }
 
 /// Some accounts' claims and seizures, as they were at one moment.
-pub(crate) struct ClaimsExcerpt(
+pub struct ClaimsExcerpt(
     Excerpt<Place, Claimed, CLAIMS_IN_ROW>,
     Excerpt<(Place, SeizureId), Seizure, 0>,
 );
@@ -67,7 +67,7 @@ impl Place {
     }
 
     /// The places of an account's liens in one asset that expire within `expiries`.
-    pub(super) fn span(
+    pub fn span(
         account: AccountId,
         asset: AssetId,
         expiries: impl RangeBounds<Height>,

@@ -9,13 +9,13 @@ use smallvec::SmallVec;
 
 /// Builds an item in its place. `push` would build a large one on the stack, in case the list must grow.
 #[inline(always)]
-pub(crate) fn push_with<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {
+pub fn push_with<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {
     list.extend(std::iter::once_with(item));
 }
 
 /// An ordered map, or without a value a set, that has an encoding and is cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Sorted<K, V = ()>(imbl::OrdMap<K, V>);
+pub struct Sorted<K, V = ()>(pub imbl::OrdMap<K, V>);
 
 impl<K: Ord + Clone> Sorted<K> {
     pub fn add(&mut self, key: K) {
@@ -77,7 +77,7 @@ where
 
 /// A list that keeps up to `N` items in its owner's row, so that they are fetched with it.
 #[derive(Clone)]
-pub(crate) struct Inline<T, const N: usize>(SmallVec<[T; N]>);
+pub struct Inline<T, const N: usize>(pub SmallVec<[T; N]>);
 
 impl<T, const N: usize> Inline<T, N> {
     pub fn with_capacity(capacity: usize) -> Self {
@@ -175,7 +175,7 @@ impl<T: BorshDeserialize, const N: usize> BorshDeserialize for Inline<T, N> {
 
 /// A list that is seldom changed and mostly empty, so it takes only a pointer in its owner's row.
 #[derive(Clone)]
-pub(crate) struct Thin<T>(Option<triomphe::ThinArc<(), T>>);
+pub struct Thin<T>(pub Option<triomphe::ThinArc<(), T>>);
 
 impl<T> From<Vec<T>> for Thin<T> {
     fn from(items: Vec<T>) -> Self {

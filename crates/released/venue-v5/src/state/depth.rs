@@ -17,26 +17,26 @@ use super::set_aside::SetAside;
 /// It has a line of memory to itself, which every core reads and which changes only with the best prices.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
-pub(crate) struct Depth {
+pub struct Depth {
     /// The bids and the asks. A clone shares each until it is written.
     #[borsh(skip)]
-    sides: [Arc<Levels>; 2],
+    pub sides: [Arc<Levels>; 2],
     #[borsh(skip)]
-    best: [Option<NonZeroU64>; 2],
-    set_aside: SetAside,
+    pub best: [Option<NonZeroU64>; 2],
+    pub set_aside: SetAside,
 }
 
 const _: () = assert!(size_of::<Depth>() == 64);
 
 #[derive(Clone, Default)]
-struct Levels {
-    by_rank: Ladder<Level>,
-    total: i128,
+pub struct Levels {
+    pub by_rank: Ladder<Level>,
+    pub total: i128,
 }
 
 /// An order on the book, and where it rests.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Maker {
+pub struct Maker {
     pub side: Side,
     pub price: Price,
     pub order: Resting,
@@ -44,7 +44,7 @@ pub(crate) struct Maker {
 
 /// Puts the best price first on either side. It is its own inverse.
 #[inline]
-pub(crate) fn rank(side: Side, price: u64) -> u64 {
+pub fn rank(side: Side, price: u64) -> u64 {
     match side {
         Side::Buy => !price,
         Side::Sell => price,

@@ -22,22 +22,22 @@ const BATCH: usize = 512;
 
 /// It is encoded as an ordered map of the steps that have anything.
 #[derive(Clone, Default)]
-pub(crate) struct Expiries {
-    rows: Sorted<u64, Row>,
+pub struct Expiries {
+    pub rows: Sorted<u64, Row>,
     /// The changes that the rows do not have yet, each with its step.
-    changes: Vec<(u64, Change)>,
+    pub changes: Vec<(u64, Change)>,
 }
 
 #[derive(Clone)]
-struct Row {
-    total: i128,
-    steps: Arc<[Amount; ROW as usize]>,
+pub struct Row {
+    pub total: i128,
+    pub steps: Arc<[Amount; ROW as usize]>,
 }
 
 #[derive(Clone, Copy)]
-struct Change {
-    old: Amount,
-    new: Amount,
+pub struct Change {
+    pub old: Amount,
+    pub new: Amount,
 }
 
 fn net<'a>(changes: impl IntoIterator<Item = &'a (u64, Change)>) -> i128 {

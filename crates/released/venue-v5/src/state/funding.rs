@@ -7,7 +7,7 @@ use super::listings::MarketState;
 
 /// Funding rates are for this long. It is also the most time that one payment covers, however
 /// long the settlement interval is, which keeps a payment small beside the price.
-pub(crate) const RATE_PERIOD: Span = Span::hours(8);
+pub const RATE_PERIOD: Span = Span::hours(8);
 const INTEREST: Rate = Rate(100);
 /// A premium this near the interest rate is ignored.
 const PREMIUM_IGNORED: Rate = Rate(500);
@@ -16,15 +16,15 @@ const RATE_MAX: Rate = Rate(80_000);
 
 /// One market's funding.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Funding {
+pub struct Funding {
     /// All that one long contract has owed since the market was listed.
     pub index: FinePrice,
     /// How long the market has been open since the last payment.
     pub open: Span,
     /// Whether a settlement has come since then.
     pub due: bool,
-    premium_sum: i128,
-    samples: u64,
+    pub premium_sum: i128,
+    pub samples: u64,
 }
 
 impl Funding {

@@ -9,29 +9,29 @@ const SUSPECT_FACTOR: u64 = 2;
 /// A step beyond this factor is more likely a wrong unit than a crash, and needs the operators.
 const ABSURD_FACTOR: u64 = 10;
 /// How long suspect reports must go on before they are believed.
-pub(super) const HOLD: Span = Span::seconds(60);
+pub const HOLD: Span = Span::seconds(60);
 const MINUTE: Span = Span::seconds(60);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Guard {
+pub struct Guard {
     /// Zero until a majority has reported.
     pub accepted: Price,
-    minute: u64,
+    pub minute: u64,
     /// The lowest and the highest price accepted in the minute before `minute`, and in it.
-    ranges: [[Price; 2]; 2],
-    hold: Option<Hold>,
+    pub ranges: [[Price; 2]; 2],
+    pub hold: Option<Hold>,
 }
 
 /// A run of suspect prices on one side of the accepted price.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Hold {
+pub struct Hold {
     /// When the run began, unless a silence has broken it since.
-    since: Option<Stamp>,
+    pub since: Option<Stamp>,
     /// The price of the run that is nearest the accepted one.
-    mildest: Price,
-    latest: Price,
+    pub mildest: Price,
+    pub latest: Price,
     /// The operators have vouched for prices around this one.
-    confirmed: Option<Price>,
+    pub confirmed: Option<Price>,
 }
 
 impl Guard {

@@ -11,23 +11,23 @@ use crate::math::{amount_ceil, worth_floor};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = reindex)]
-pub(crate) struct Held {
-    in_flight: Seizures,
-    pooled: Seizures,
-    by_owner: Sorted<Key, Amount>,
+pub struct Held {
+    pub in_flight: Seizures,
+    pub pooled: Seizures,
+    pub by_owner: Sorted<Key, Amount>,
     /// The sum for all the seizures, at the last price and conversion fee that were remembered.
     #[borsh(skip)]
-    owed: Option<((Price, Rate), Owed)>,
+    pub owed: Option<((Price, Rate), Owed)>,
     #[borsh(skip)]
-    index: Index,
+    pub index: Index,
 }
 
 /// Finds the pooled seizures whose owners have no hold in flight.
 #[derive(Clone, Default)]
-struct Index {
-    holds_in_flight: Sorted<(Key, SeizureId)>,
-    pooled: Sorted<(Key, SeizureId)>,
-    ready: Sorted<SeizureId>,
+pub struct Index {
+    pub holds_in_flight: Sorted<(Key, SeizureId)>,
+    pub pooled: Sorted<(Key, SeizureId)>,
+    pub ready: Sorted<SeizureId>,
 }
 
 fn ids_of(owner: Key, all: &Sorted<(Key, SeizureId)>) -> impl Iterator<Item = SeizureId> {
@@ -66,7 +66,7 @@ impl Index {
 
 /// What the fund gets if seizures are settled at some price.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Owed {
+pub struct Owed {
     /// The held units that it keeps.
     pub kept: Amount,
     /// What it charges the owners beyond those. They may be unable to pay.
@@ -91,9 +91,9 @@ impl Owed {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Seizures {
-    by_id: Sorted<SeizureId, HeldSeizure>,
-    total: Amount,
+pub struct Seizures {
+    pub by_id: Sorted<SeizureId, HeldSeizure>,
+    pub total: Amount,
 }
 
 impl Seizures {

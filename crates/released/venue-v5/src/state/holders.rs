@@ -20,29 +20,29 @@ const RANK_BITS: u32 = 10;
 
 /// The shorts and the longs, each under the side that closes them.
 #[derive(Clone, Default)]
-pub(crate) struct Holders([Ranking; 2]);
+pub struct Holders(pub [Ranking; 2]);
 
 #[derive(Clone, Default)]
-struct Ranking {
-    places: Toggles,
-    count: u64,
+pub struct Ranking {
+    pub places: Toggles,
+    pub count: u64,
 }
 
 /// Some of the places on each side.
 #[derive(Clone, Default)]
-pub(crate) struct Unsorted([Vec<u64>; 2]);
+pub struct Unsorted(pub [Vec<u64>; 2]);
 
 /// A holder's place in the order of one side.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Place {
-    rank: u32,
+pub struct Place {
+    pub rank: u32,
     pub account: AccountId,
 }
 
 /// How far deleveraging in a market has got through the holders of each side. Ranking them afresh for each position
 /// would take longer than closing it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Payers {
+pub struct Payers {
     /// When the ranking began, if that was at the mark. It then lasts a `pace`, and otherwise a sweep.
     pub at_mark: Option<Stamp>,
     /// Under the side that closes them.
@@ -50,7 +50,7 @@ pub(crate) struct Payers {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Turns {
+pub struct Turns {
     /// Whether every holder has had a turn.
     pub are_repeating: bool,
     /// Where those that are not ranked begin.
@@ -154,7 +154,7 @@ impl Holders {
 }
 
 /// The entry price as an exponent and its leading bits, lowest for the best.
-pub(crate) fn entry_rank(position: &Position) -> u32 {
+pub fn entry_rank(position: &Position) -> u32 {
     if position.size == Size::ZERO {
         return 0;
     }

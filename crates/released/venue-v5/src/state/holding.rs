@@ -11,7 +11,7 @@ use super::links::{Links, Phase};
 use super::seal::Seal;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tally {
+pub struct Tally {
     pub claimed: Amount,
     /// Seized and not confirmed, and the cash that was given for it.
     pub seized: Amount,
@@ -19,16 +19,16 @@ pub(crate) struct Tally {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Holding {
+pub struct Holding {
     pub asset: AssetId,
     /// The upper height that its tallies are right for.
     pub staged_at: Option<Height>,
     /// No lien in it expires before this.
     pub soonest: Height,
-    backing: Tally,
+    pub backing: Tally,
     /// The tallies of the later phases, unless all are empty, as they nearly always are.
     #[borsh(serialize_with = "write_later", deserialize_with = "read_later")]
-    later: Option<Box<Later>>,
+    pub later: Option<Box<Later>>,
     /// The room under the asset's cap that is kept for it. It is never more than its claims.
     pub reserve: Amount,
     /// The part of its claims that no position or withdrawal has come to rest on.
@@ -36,9 +36,9 @@ pub(crate) struct Holding {
 }
 
 #[derive(Clone, Default)]
-struct Later {
-    tallies: [Tally; 3],
-    seal: Seal,
+pub struct Later {
+    pub tallies: [Tally; 3],
+    pub seal: Seal,
 }
 
 /// Without a seal it is written as an optional list of tallies, which is the layout of version 4.
@@ -63,7 +63,7 @@ fn read_later<R: io::Read>(reader: &mut R) -> io::Result<Option<Box<Later>>> {
 }
 
 /// An account's holdings, in order of asset. Most accounts have one or two.
-pub(crate) type Holdings = Inline<Holding, 2>;
+pub type Holdings = Inline<Holding, 2>;
 
 impl Tally {
     pub fn claim(claimed: Amount) -> Self {
@@ -176,7 +176,7 @@ impl Holding {
 
 /// Puts `added` in, and takes `removed` out of, the tally for a lien that expires at `expiry`.
 /// `holdings` must be staged for `upper`.
-pub(crate) fn retally(
+pub fn retally(
     holdings: &mut Holdings,
     (asset, expiry): (AssetId, Height),
     (upper, links): (Option<Height>, &Links),

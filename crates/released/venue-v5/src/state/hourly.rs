@@ -4,10 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{Span, Stamp};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HourlyCount {
+pub struct HourlyCount {
     /// It wraps after seven years.
-    hour: [u8; 2],
-    count: u8,
+    pub hour: [u8; 2],
+    pub count: u8,
 }
 
 fn hour_of(stamp: Stamp) -> [u8; 2] {

@@ -11,22 +11,22 @@ const NEAR_MAX: usize = 255;
 const LEAST: usize = 64;
 
 #[derive(Clone)]
-pub(crate) struct Ladder<V> {
+pub struct Ladder<V> {
     /// The least key is last. It is empty only if `far` is.
-    near: Vec<Rung>,
+    pub near: Vec<Rung>,
     /// The values of those keys, which never move, and defaults.
-    values: Vec<V>,
+    pub values: Vec<V>,
     /// A bit for each place among `values` that a key has.
-    taken: [u64; 4],
+    pub taken: [u64; 4],
     /// Keys above all those in `near`.
-    far: Sorted<u64, V>,
+    pub far: Sorted<u64, V>,
 }
 
 #[derive(Clone, Copy)]
 #[repr(C, packed)]
-struct Rung {
-    key: u64,
-    place: u8,
+pub struct Rung {
+    pub key: u64,
+    pub place: u8,
 }
 
 impl<V> Default for Ladder<V> {

@@ -8,21 +8,21 @@ use super::account::AccountId;
 use super::claim_rows::{Amendment, ClaimRows, ClaimedRow, IndexChange, Rare, SeizedRow};
 use super::claims::Claims;
 
-pub(crate) struct LentClaims<'a> {
-    claimed: Lent<'a, ClaimedRow>,
-    seized: Lent<'a, SeizedRow>,
+pub struct LentClaims<'a> {
+    pub claimed: Lent<'a, ClaimedRow>,
+    pub seized: Lent<'a, SeizedRow>,
     /// An account must see its own amendments, so the first makes a copy.
-    rare: Cow<'a, Rare>,
-    amendments: Vec<Amendment>,
-    index_changes: Vec<IndexChange>,
+    pub rare: Cow<'a, Rare>,
+    pub amendments: Vec<Amendment>,
+    pub index_changes: Vec<IndexChange>,
 }
 
 /// What a shard hands back.
-pub(crate) struct ClaimWrites {
-    claimed: Writes<ClaimedRow>,
-    seized: Writes<SeizedRow>,
-    amendments: Vec<Amendment>,
-    index_changes: Vec<IndexChange>,
+pub struct ClaimWrites {
+    pub claimed: Writes<ClaimedRow>,
+    pub seized: Writes<SeizedRow>,
+    pub amendments: Vec<Amendment>,
+    pub index_changes: Vec<IndexChange>,
 }
 
 impl Claims {

@@ -14,7 +14,7 @@ const RUN_MAX: usize = 64;
 
 /// What a book knows of an order. Its owner has the rest.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Resting {
+pub struct Resting {
     pub arrival: u64,
     pub id: OrderId,
     pub size: Size,
@@ -22,17 +22,17 @@ pub(crate) struct Resting {
     pub reduce_only: bool,
 }
 
-type Run = super::run::Run<Resting>;
+pub type Run = super::run::Run<Resting>;
 /// A run, and a bound on its arrivals that is below the next run's first.
-type Bounded = (u64, Arc<Run>);
+pub type Bounded = (u64, Arc<Run>);
 
 #[derive(Clone, Default)]
 #[repr(align(64))]
-pub(super) struct Level {
+pub struct Level {
     pub size: Size,
-    newest: Run,
+    pub newest: Run,
     /// The runs before it, which are never empty.
-    older: Option<Arc<VecDeque<Bounded>>>,
+    pub older: Option<Arc<VecDeque<Bounded>>>,
 }
 
 const _: () = assert!(size_of::<Level>() == 128);

@@ -27,7 +27,7 @@ const HEIGHTS_AHEAD: u64 = 2;
 
 /// How near a lien is to expiry. `Overdue` is the end of `Lapsed`: the lien may have expired.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Phase {
+pub enum Phase {
     Backing,
     Expiring,
     Lapsed,
@@ -36,31 +36,31 @@ pub(crate) enum Phase {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = work_out_permits)]
-pub(crate) struct Links {
+pub struct Links {
     pub protocol: Protocol,
     /// How far before expiry each phase but the last ends, in heights.
-    leads: [u64; 3],
+    pub leads: [u64; 3],
     /// One for each collateral ledger.
-    links: Vec<Link>,
+    pub links: Vec<Link>,
     /// What is left of the wait that follows an outage.
-    outage_wait: Span,
-    timing: Timing,
-    awaited: AwaitedLinks,
+    pub outage_wait: Span,
+    pub timing: Timing,
+    pub awaited: AwaitedLinks,
     #[borsh(skip)]
-    permits: Permits,
+    pub permits: Permits,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Link {
-    bound: Bound,
+pub struct Link {
+    pub bound: Bound,
     /// The greatest height that the ledger has signed for. Messages before it may still wait.
-    seen: Height,
+    pub seen: Height,
     /// The upper bound as this block's messages found it, before their own checkpoint lowered it.
-    upper_on_arrival: Option<Height>,
+    pub upper_on_arrival: Option<Height>,
     /// What is left of its grace.
-    grace: Span,
+    pub grace: Span,
     #[borsh(skip)]
-    status: LinkStatus,
+    pub status: LinkStatus,
 }
 
 impl Index<LedgerId> for Links {

@@ -13,7 +13,7 @@ use super::quiet::Quiet;
 use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Listings {
+pub struct Listings {
     pub markets: Vec<MarketState>,
     pub assets: Vec<AssetState>,
     pub fee_tiers: Vec<FeeTier>,
@@ -27,7 +27,7 @@ pub(crate) struct Listings {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct MarketState {
+pub struct MarketState {
     pub terms: Market,
     pub status: MarketStatus,
     pub pricing: Pricing,
@@ -37,7 +37,7 @@ pub(crate) struct MarketState {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AssetState {
+pub struct AssetState {
     pub terms: Asset,
     pub pricing: Pricing,
 }
@@ -166,7 +166,7 @@ impl MarketState {
 }
 
 /// Whether `price` is no worse for `side` than `limit`.
-pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
+pub fn is_within(side: Side, price: Price, limit: Price) -> bool {
     match side {
         Side::Buy => price <= limit,
         Side::Sell => price >= limit,

@@ -9,7 +9,7 @@ const RUN: u64 = 64;
 
 /// Hashes a key as two numbers, which takes a third as long as hashing its bytes.
 #[derive(Clone)]
-pub(crate) struct InHalves;
+pub struct InHalves;
 
 impl Spread<Key> for InHalves {
     #[inline]
@@ -21,7 +21,7 @@ impl Spread<Key> for InHalves {
 
 /// Numbers that are given out in order share neighbouring buckets, in runs of [`RUN`].
 #[derive(Clone)]
-pub(crate) struct InRuns;
+pub struct InRuns;
 
 impl Spread<SeizureId> for InRuns {
     fn spread(id: &SeizureId, hasher: &impl BuildHasher) -> u64 {

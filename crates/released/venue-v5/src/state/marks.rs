@@ -6,13 +6,13 @@ use super::listings::{Listings, MarketState};
 
 /// A copy that holds for one epoch of the listings. It is no part of the state.
 #[derive(Clone, Default)]
-pub(crate) struct Marks {
-    epoch: u64,
-    markets: Vec<Mark>,
+pub struct Marks {
+    pub epoch: u64,
+    pub markets: Vec<Mark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Mark {
+pub struct Mark {
     /// Zero if it is in doubt.
     pub price: u64,
     /// The margins, in millionths.

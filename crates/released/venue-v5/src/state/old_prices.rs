@@ -19,19 +19,19 @@ fn time_to_accept_a_jump(age_max: Span) -> Span {
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct TurnedOld {
-    at: Stamp,
+pub struct TurnedOld {
+    pub at: Stamp,
     /// If so, its jump is no part of the move that the silence hid.
-    was_suspect: bool,
-    has_returned: bool,
+    pub was_suspect: bool,
+    pub has_returned: bool,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct OldPrices {
+pub struct OldPrices {
     /// Those that are old, have returned suspect, or were halted while they waited.
-    since: Sorted<Priced, TurnedOld>,
+    pub since: Sorted<Priced, TurnedOld>,
     /// For how long one of them has had a new price that is not in force.
-    waited: Span,
+    pub waited: Span,
 }
 
 impl OldPrices {

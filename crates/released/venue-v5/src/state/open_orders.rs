@@ -24,7 +24,7 @@ const PAGE: usize = 16;
 
 /// Where an account keeps an order. It holds until the account next loses one.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Slot(NonZeroU32);
+pub struct Slot(pub NonZeroU32);
 
 /// It counts from one, which makes an optional slot no larger.
 impl Slot {
@@ -40,21 +40,21 @@ impl Slot {
 
 /// The ends of a list, oldest first, or the two neighbours of an order in one.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Chain {
+pub struct Chain {
     pub first: Option<Slot>,
     pub last: Option<Slot>,
 }
 
 impl Chain {
     /// Follows an order of its list, which has these `neighbours`, to another `slot`.
-    pub(super) fn follow(&mut self, slot: Slot, neighbours: Chain) {
+    pub fn follow(&mut self, slot: Slot, neighbours: Chain) {
         self.first = neighbours.first.map_or(Some(slot), |_| self.first);
         self.last = neighbours.last.map_or(Some(slot), |_| self.last);
     }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-enum Cell {
+pub enum Cell {
     Taken {
         order: Order,
         neighbours: Chain,
@@ -68,19 +68,19 @@ enum Cell {
 
 /// It is encoded as a list of its cells, and the first that is vacant.
 #[derive(Clone, Default)]
-pub(crate) struct OpenOrders {
-    first: Vec<Cell>,
-    rest: Option<Arc<Pages>>,
-    vacant: Option<Slot>,
-    len: u32,
+pub struct OpenOrders {
+    pub first: Vec<Cell>,
+    pub rest: Option<Arc<Pages>>,
+    pub vacant: Option<Slot>,
+    pub len: u32,
 }
 
 #[derive(Clone, Default)]
-struct Pages {
-    pages: Vec<Arc<[Cell; PAGE]>>,
-    by_id: Slots,
-    by_client_id: Slots,
-    hasher: RandomState,
+pub struct Pages {
+    pub pages: Vec<Arc<[Cell; PAGE]>>,
+    pub by_id: Slots,
+    pub by_client_id: Slots,
+    pub hasher: RandomState,
 }
 
 impl Pages {
@@ -140,7 +140,7 @@ impl OpenOrders {
     }
 
     /// A copy that can only be encoded. If it shared the indexes, the next write would have to copy them.
-    pub(super) fn without_indexes(&self) -> Self {
+    pub fn without_indexes(&self) -> Self {
         let bare =
             |it: &Arc<Pages>| Arc::new(Pages { pages: it.pages.clone(), ..Pages::default() });
         Self { first: self.first.clone(), rest: self.rest.as_ref().map(bare), ..*self }
@@ -165,7 +165,7 @@ impl OpenOrders {
     }
 
     /// Keeps an order on a list, which is in order of arrival.
-    pub(super) fn insert(&mut self, ends: &mut Chain, order: Order) {
+    pub fn insert(&mut self, ends: &mut Chain, order: Order) {
         let slot = self.fill_vacant(Cell::Taken { order, neighbours: Chain::default() });
         self.enlist(ends, slot, order.arrival);
         self.count(&order, slot);
@@ -181,7 +181,7 @@ impl OpenOrders {
 
     /// Puts `order`, which has the same names, in `slot`.
     #[inline]
-    pub(super) fn replace(&mut self, ends: &mut Chain, slot: Slot, order: Order) {
+    pub fn replace(&mut self, ends: &mut Chain, slot: Slot, order: Order) {
         let (old, &mut Chain { first, last }) = self.taken_mut(slot);
         if std::mem::replace(old, order).arrival != order.arrival {
             self.link(ends, first, last);
@@ -189,7 +189,7 @@ impl OpenOrders {
         }
     }
 
-    pub(super) fn remove(&mut self, ends: &mut Chain, slot: Slot) {
+    pub fn remove(&mut self, ends: &mut Chain, slot: Slot) {
         let next = self.vacant.replace(slot);
         next.inspect(|next| *self.vacant_mut(*next).0 = Some(slot));
         let vacant = Cell::Vacant { previous: None, next };
@@ -207,7 +207,7 @@ impl OpenOrders {
     /// Gives back one page if most of its room is vacant, so that no removal takes long. `moved` is told of
     /// each order that has another slot now, with its neighbours.
     #[inline]
-    pub(super) fn trim(&mut self, moved: impl FnMut(&Order, Slot, Chain)) {
+    pub fn trim(&mut self, moved: impl FnMut(&Order, Slot, Chain)) {
         if self.len == 0 {
             *self = Self::default();
         } else if self.rest.is_some() && 8 * (self.len as usize) < self.room() {

@@ -12,14 +12,14 @@ use super::orders::Order;
 
 /// What an order itself says of its options. It fits in the order's padding.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tags {
+pub struct Tags {
     pub group: Option<GroupId>,
     /// Whether its account keeps an [`Attachment`] for it.
     pub is_attached: bool,
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Options {
+pub struct Options {
     pub attached: Sorted<OrderId, Attachment>,
     /// Each entry with each of its legs.
     pub legs: Sorted<(OrderId, OrderId)>,
@@ -76,7 +76,7 @@ impl BorshDeserialize for Options {
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Attachment {
+pub struct Attachment {
     pub options: OrderOptions,
     /// If it is a leg of a bracket.
     pub entry: Option<OrderId>,
@@ -85,15 +85,15 @@ pub(crate) struct Attachment {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Group {
+pub struct Group {
     pub id: GroupId,
     /// Its orders, cancelled ones included. An account's later orders have higher ids.
-    members: Sorted<OrderId>,
-    open: u32,
+    pub members: Sorted<OrderId>,
+    pub open: u32,
     /// The agents that have added to it since it last had no open order.
     pub agents: Vec<Key>,
     /// Members up to this one are cancelled, for that reason, and wait to be removed.
-    cancelled: Option<(OrderId, OrderChange)>,
+    pub cancelled: Option<(OrderId, OrderChange)>,
     pub cancel_at: Option<Stamp>,
     pub protection: Option<Protection>,
     /// The end of the protection's window, and the fills in it.
@@ -103,7 +103,7 @@ pub(crate) struct Group {
 
 /// The value that some fills bought plus, and less, the value that they sold.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tally {
+pub struct Tally {
     pub gross: Usd,
     pub net: Usd,
 }

@@ -6,7 +6,7 @@ use wire::{NewOrder, OpenOrder, OrderId, OrderKind, Price, Side, Size, Stamp};
 use super::order_options::Tags;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Order {
+pub struct Order {
     pub id: OrderId,
     /// When it took its place. An amendment may raise it.
     pub arrival: u64,
@@ -25,7 +25,7 @@ const _: () = assert!(size_of::<Order>() <= 112);
 /// What an order is for, which decides what voids it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Purpose {
+pub enum Purpose {
     /// It may add to a position.
     #[default]
     Trade,
@@ -35,7 +35,7 @@ pub(crate) enum Purpose {
 
 /// An order on its way to the book or back to being held.
 #[derive(Clone, Copy)]
-pub(crate) struct Ticket {
+pub struct Ticket {
     pub id: OrderId,
     /// With `size` being what is left.
     pub order: NewOrder,
@@ -46,7 +46,7 @@ pub(crate) struct Ticket {
 
 /// What is counted over all accounts' orders.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct OrderCounts {
+pub struct OrderCounts {
     /// The last order id, arrival and trade id that were given out.
     pub ids: u64,
     pub arrivals: u64,
@@ -116,7 +116,7 @@ impl Order {
 }
 
 #[inline]
-pub(crate) fn limit_of(kind: OrderKind) -> Option<Price> {
+pub fn limit_of(kind: OrderKind) -> Option<Price> {
     match kind {
         OrderKind::Limit { price }
         | OrderKind::ImmediateOrCancel { price }

@@ -17,22 +17,22 @@ const POOL_DIVISOR: u64 = 4;
 const SIZE_MIN: Usd = Usd::whole(10_000);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Outflow {
+pub struct Outflow {
     pub size: Amount,
-    tokens: Amount,
+    pub tokens: Amount,
     /// When the current hour began. The first begins at the asset's first price.
-    hour: Option<Stamp>,
+    pub hour: Option<Stamp>,
     /// Whether a payout has been held back in this hour.
-    refused: bool,
-    recent: Recent,
+    pub refused: bool,
+    pub recent: Recent,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Recent {
+pub struct Recent {
     /// What debtors have paid in during the current hour, and has not left again.
-    passing: Amount,
+    pub passing: Amount,
     /// What else has left, by the end of the minute in which it did. Each is kept for an hour.
-    paid: Sorted<Stamp, Amount>,
+    pub paid: Sorted<Stamp, Amount>,
 }
 
 impl Outflow {

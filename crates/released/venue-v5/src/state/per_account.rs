@@ -12,7 +12,7 @@ const PAGE: usize = 128;
 
 /// It is encoded as an ordered map.
 #[derive(Clone, Default)]
-pub(crate) struct PerAccount<V>(Vec<Option<Arc<[Option<V>; PAGE]>>>);
+pub struct PerAccount<V>(pub Vec<Option<Arc<[Option<V>; PAGE]>>>);
 
 impl<V: Copy> PerAccount<V> {
     #[inline]

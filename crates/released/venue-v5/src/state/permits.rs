@@ -7,7 +7,7 @@ use wire::{LedgerId, Refusal};
 
 /// What may go ahead in the whole venue. With every link fresh, and no recent outage, all is true.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Permits {
+pub struct Permits {
     /// Liquidating solvent accounts, and closing positions or dropping claims for a lapse.
     pub close_by_force: bool,
     /// Attending to an account that is not deep in breach with its lapsed claims counted.
@@ -24,14 +24,14 @@ pub(crate) struct Permits {
     pub settle: bool,
     /// Seizing a lapsed claim without a current price.
     pub seize_unpriced: bool,
-    pub(super) awaited_link: Option<LedgerId>,
-    pub(super) clocks_agree: bool,
+    pub awaited_link: Option<LedgerId>,
+    pub clocks_agree: bool,
 }
 
 /// What one link permits.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct LinkStatus {
-    pub(super) health: Health,
+pub struct LinkStatus {
+    pub health: Health,
     /// Whether its claims may back new risk.
     pub backs_new_risk: bool,
     /// Whether it went stale so lately that the orders and releases which rest on it wait for it.
@@ -42,7 +42,7 @@ pub(crate) struct LinkStatus {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Health {
+pub enum Health {
     Fresh,
     /// Stale, but perhaps only because the venue itself was interrupted.
     Awaited,
@@ -52,7 +52,7 @@ pub(super) enum Health {
 
 /// The lapsed claims that a link's grace excuses.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum Excuse {
+pub enum Excuse {
     #[default]
     Nothing,
     /// Those whose liens cannot have expired.

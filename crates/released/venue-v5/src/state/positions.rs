@@ -22,26 +22,26 @@ const IN_ROW: usize = 16;
 
 /// In order of market. It is encoded as a list of positions.
 #[derive(Clone, Default)]
-pub(crate) struct Positions {
-    sizes: ByMarket<PackedSize, IN_ROW>,
+pub struct Positions {
+    pub sizes: ByMarket<PackedSize, IN_ROW>,
     /// One for each size.
-    bases: Inline<Basis, 0>,
-    cost: Usd,
+    pub bases: Inline<Basis, 0>,
+    pub cost: Usd,
 }
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed(2))]
-struct PackedSize {
-    size: Size,
-    market: MarketId,
+pub struct PackedSize {
+    pub size: Size,
+    pub market: MarketId,
 }
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed(4))]
-struct Basis {
-    cost: Usd,
-    funded_to: FinePrice,
-    rank: u32,
+pub struct Basis {
+    pub cost: Usd,
+    pub funded_to: FinePrice,
+    pub rank: u32,
 }
 
 impl PerMarket for PackedSize {
@@ -86,17 +86,17 @@ impl Positions {
     }
 
     #[inline]
-    pub(super) fn net(&self, market: MarketId) -> NetPosition {
+    pub fn net(&self, market: MarketId) -> NetPosition {
         NetPosition { market, size: self.sizes.get(market).map_or(Size::ZERO, |it| it.size) }
     }
 
     #[inline]
-    pub(super) fn get(&self, market: MarketId) -> Position {
+    pub fn get(&self, market: MarketId) -> Position {
         let none = Position { market, ..Position::default() };
         self.sizes.find(market).map_or(none, |index| self.at(index))
     }
 
-    pub(super) fn set(&mut self, Position { market, rank, size, cost, funded_to }: Position) {
+    pub fn set(&mut self, Position { market, rank, size, cost, funded_to }: Position) {
         let (basis, is_open) = (Basis { cost, funded_to, rank }, size != Size::ZERO);
         let place = self.sizes.set(PackedSize { size, market });
         self.cost -= place.map_or(Usd::ZERO, |index| self.bases[index].cost);
@@ -105,7 +105,7 @@ impl Positions {
     }
 
     /// Their exposure, given the `funding` that they have accrued.
-    pub(super) fn exposure(&self, listings: &Listings, funding: Usd) -> Exposure {
+    pub fn exposure(&self, listings: &Listings, funding: Usd) -> Exposure {
         let mut sum = Exposure { unrealised: -self.cost, funding, ..Exposure::default() };
         let mut narrow = NarrowExposure::default();
         for position in self.nets() {
@@ -118,35 +118,35 @@ impl Positions {
         sum
     }
 
-    pub(super) fn accrued_funding(&self, listings: &Listings) -> Usd {
+    pub fn accrued_funding(&self, listings: &Listings) -> Usd {
         self.iter().map(|it| it.accrued_funding(&listings[it.market])).sum()
     }
 
     #[inline]
-    pub(super) fn warm_sizes(&self) {
+    pub fn warm_sizes(&self) {
         self.sizes.warm();
     }
 
     #[inline]
-    pub(super) fn warm_size(&self, market: MarketId) {
+    pub fn warm_size(&self, market: MarketId) {
         if self.sizes.is_spilled() {
             self.sizes.get(market).inspect(|it| table::prefetch(*it));
         }
     }
 
-    pub(super) fn warm_bases(&self) {
+    pub fn warm_bases(&self) {
         self.bases.warm();
     }
 
     /// Warms all that opening or closing a position in `market` would move.
     #[inline]
-    pub(super) fn warm_from(&self, market: MarketId) {
+    pub fn warm_from(&self, market: MarketId) {
         let (Ok(index) | Err(index)) = self.sizes.find(market);
         table::prefetch(&self.bases[index..]);
     }
 
     #[inline]
-    pub(super) fn warm_in(&self, market: MarketId) {
+    pub fn warm_in(&self, market: MarketId) {
         if let Ok(index) = self.sizes.find(market) {
             table::prefetch(&self.sizes[index]);
             table::prefetch(&self.bases[index]);
@@ -157,11 +157,11 @@ impl Positions {
 /// What [`NetPosition::add_to`] adds, in 64 bits. Each part of one position is under 2⁴⁵, and an
 /// account has at most 2¹⁶ positions, so no sum can overflow.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct NarrowExposure {
-    value: i64,
-    notional: u64,
+pub struct NarrowExposure {
+    pub value: i64,
+    pub notional: u64,
     pub maintenance: u64,
-    initial: u64,
+    pub initial: u64,
 }
 
 impl NetPosition {

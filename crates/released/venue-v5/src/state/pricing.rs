@@ -14,24 +14,24 @@ const SPREAD_MAX: Rate = Rate(10_000);
 
 /// The price of one market or asset.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Pricing {
+pub struct Pricing {
     /// The price in force: the last accepted, except that it stands still while the venue is
     /// paused. Zero until a majority has reported.
     pub price: Price,
     /// The price that was in force when the last sweep ended.
     pub before: Price,
-    doubt: Option<Doubt>,
-    guard: Guard,
+    pub doubt: Option<Doubt>,
+    pub guard: Guard,
     /// When a majority last agreed, unless the venue has stopped since.
-    heard: Option<Stamp>,
+    pub heard: Option<Stamp>,
     /// The latest from each reporter that has sent one, oldest first.
-    reports: Vec<Report>,
+    pub reports: Vec<Report>,
     /// Whether a report has arrived since the median was taken.
-    unread: bool,
+    pub unread: bool,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Report {
+pub struct Report {
     pub seat: u8,
     pub price: Price,
     pub stamp: Stamp,

@@ -6,15 +6,15 @@ use wire::{Amount, AssetId, HeldSeizure, Key, SeizureId, Usd};
 use super::collections::Sorted;
 
 #[derive(Clone, Default)]
-pub(crate) struct Provisional {
-    by_id: Sorted<SeizureId, HeldSeizure>,
-    by_owner: Sorted<(Key, AssetId), Sale>,
-    ids: Sorted<(Key, AssetId, SeizureId)>,
+pub struct Provisional {
+    pub by_id: Sorted<SeizureId, HeldSeizure>,
+    pub by_owner: Sorted<(Key, AssetId), Sale>,
+    pub ids: Sorted<(Key, AssetId, SeizureId)>,
 }
 
 /// The units that an owner has given, held ones included, and the cash that it has for them so far.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Sale {
+pub struct Sale {
     pub units: Amount,
     pub raised: Usd,
     pub records: u64,

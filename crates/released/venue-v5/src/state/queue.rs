@@ -11,18 +11,18 @@ const WORD: usize = u64::BITS as usize;
 
 /// It is encoded as an ordered list, and then the turn.
 #[derive(Clone, Default)]
-pub(crate) struct Queue {
+pub struct Queue {
     /// A bit for each account at most, so a clone shares it whole.
-    waiting: Arc<Bitmap>,
-    len: u64,
-    next: AccountId,
+    pub waiting: Arc<Bitmap>,
+    pub len: u64,
+    pub next: AccountId,
 }
 
 #[derive(Clone, Default)]
-struct Bitmap {
-    words: Vec<u64>,
+pub struct Bitmap {
+    pub words: Vec<u64>,
     /// A bit for each word that is not zero, so that a search skips 4,096 accounts at a time.
-    summary: Vec<u64>,
+    pub summary: Vec<u64>,
 }
 
 impl Bitmap {

@@ -10,11 +10,11 @@ use super::funding::RATE_PERIOD;
 use super::listings::Listings;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Quiet {
+pub struct Quiet {
     /// Before this, no price moves or changes its doubt and no funding falls due, unless they are stirred.
-    until: Stamp,
+    pub until: Stamp,
     /// The time that the open markets have yet to count toward funding.
-    uncounted: Span,
+    pub uncounted: Span,
 }
 
 impl Listings {

@@ -12,12 +12,12 @@ use super::collections::Sorted;
 const TOLERANCE: i128 = Span::seconds(1).0 as i128;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reporting {
+pub struct Reporting {
     pub moved: Stamp,
     /// The term that followed the last unmeasured outage. An earlier echo has no known age.
-    term_min: u64,
+    pub term_min: u64,
     /// The echo's stamp and the clock in each reporter's newest report.
-    newest: Sorted<Key, (Stamp, Stamp)>,
+    pub newest: Sorted<Key, (Stamp, Stamp)>,
     pub clocks: Clocks,
 }
 
@@ -58,9 +58,9 @@ impl Reporting {
 
 /// How far a reporter's clock is ahead of the stamps, in microseconds.
 #[derive(Clone, Copy)]
-pub(crate) struct Lead {
-    least: i128,
-    most: i128,
+pub struct Lead {
+    pub least: i128,
+    pub most: i128,
 }
 
 impl Lead {
@@ -77,17 +77,17 @@ impl Lead {
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Clocks {
+pub struct Clocks {
     /// The least lead that each reporter's last report showed.
     pub leads: Sorted<Key, i128>,
-    outage: Option<Outage>,
+    pub outage: Option<Outage>,
     /// For how long the venue has run with a majority heard and some link that has yet to answer.
-    timed_for: Span,
+    pub timed_for: Span,
 }
 
 /// Whether the reporters may be about to change an outage's length. Version 4 stores only the first two variants.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Timing {
+pub enum Timing {
     Settled,
     /// A majority has timed it only moments ago.
     New,
@@ -97,18 +97,18 @@ pub(crate) enum Timing {
 
 /// An outage that no steady clock measured, until its length no longer matters.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Outage {
+pub struct Outage {
     /// Whether the venue's wall clocks went back, so that the stamps counted only what is certain.
-    went_back: bool,
-    leads_before: Sorted<Key, i128>,
+    pub went_back: bool,
+    pub leads_before: Sorted<Key, i128>,
     /// For each reporter that has been heard since: the most that its clock has gained, if it can tell.
-    gains: Sorted<Key, Option<Span>>,
-    length: Length,
+    pub gains: Sorted<Key, Option<Span>>,
+    pub length: Length,
 }
 
 /// What is known of the time that the stamps missed. Version 4 stores only the first two variants.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-enum Length {
+pub enum Length {
     /// No majority has been heard.
     Unknown,
     Timed(Span),
@@ -128,7 +128,7 @@ impl Length {
     }
 }
 
-pub(crate) fn majority(reporters: &[Key]) -> usize {
+pub fn majority(reporters: &[Key]) -> usize {
     reporters.len() / 2 + 1
 }
 

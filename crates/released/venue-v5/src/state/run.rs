@@ -8,10 +8,10 @@ use smallvec::SmallVec;
 const INLINE: usize = 3;
 
 #[derive(Clone)]
-pub(super) struct Run<T: Copy> {
-    items: SmallVec<[T; INLINE]>,
+pub struct Run<T: Copy> {
+    pub items: SmallVec<[T; INLINE]>,
     /// Those before this have been removed.
-    start: usize,
+    pub start: usize,
 }
 
 impl<T: Copy> Run<T> {

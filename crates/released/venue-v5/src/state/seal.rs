@@ -9,11 +9,11 @@ use wire::{Height, Seizure, SeizureId, Usd};
 use super::collections::Sorted;
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Seal {
+pub struct Seal {
     /// The claims that expire below this height are sealed. All of them have lapsed.
     pub below: Height,
     /// The cash of each unconfirmed seizure from a sealed claim, by its lien's expiry.
-    seizures: Sorted<(Height, SeizureId), Usd>,
+    pub seizures: Sorted<(Height, SeizureId), Usd>,
     /// The sum of those.
     pub cash: Usd,
     /// The part of `cash` whose liens may have expired.

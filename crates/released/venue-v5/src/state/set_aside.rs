@@ -9,10 +9,10 @@ use super::collections::Sorted;
 
 /// A bit for each id, in words that are not zero. The orders of one command have consecutive ids.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct SetAside(Sorted<u64, u64>);
+pub struct SetAside(pub Sorted<u64, u64>);
 
 #[inline]
-pub(crate) fn word_of(id: OrderId) -> u64 {
+pub fn word_of(id: OrderId) -> u64 {
     id.0 / u64::from(u64::BITS)
 }
 

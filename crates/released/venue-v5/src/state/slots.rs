@@ -9,9 +9,9 @@ const ROOM_MIN: usize = 32;
 
 /// At most half of its entries are taken, and their number is a power of two.
 #[derive(Clone)]
-pub(super) struct Slots {
-    entries: Vec<Option<(u32, Slot)>>,
-    len: usize,
+pub struct Slots {
+    pub entries: Vec<Option<(u32, Slot)>>,
+    pub len: usize,
 }
 
 impl Default for Slots {

@@ -16,7 +16,7 @@ use crate::math::{
 };
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Position {
+pub struct Position {
     pub market: MarketId,
     /// Its place among the market's holders.
     pub rank: u32,
@@ -29,38 +29,38 @@ pub(crate) struct Position {
 
 /// A position's size, which is quicker to read than the rest of it.
 #[derive(Clone, Copy)]
-pub(crate) struct NetPosition {
+pub struct NetPosition {
     pub market: MarketId,
     pub size: Size,
 }
 
 /// An account's open orders of one purpose in one market.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Quote {
+pub struct Quote {
     pub market: MarketId,
     /// Oldest first, so void ones come before the `open` ones.
     pub orders: Chain,
     pub open: u32,
     /// Orders that arrived before this are void, for that reason.
-    void_before: u64,
-    void_change: Option<OrderChange>,
+    pub void_before: u64,
+    pub void_change: Option<OrderChange>,
     /// The bids and the asks that reserve margin: those on the book that are not reduce-only.
-    sizes: [Size; 2],
-    notionals: [Usd; 2],
+    pub sizes: [Size; 2],
+    pub notionals: [Usd; 2],
     pub purpose: Purpose,
     /// The initial margin that its owner has chosen for this market, in millionths, or zero.
-    chosen_margin: u32,
+    pub chosen_margin: u32,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Stake {
+pub struct Stake {
     pub position: Position,
     pub quote: Quote,
 }
 
 /// Sums over one stake or over a whole account, at the current marks.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Exposure {
+pub struct Exposure {
     pub unrealised: Usd,
     /// Accrued to the account, and not yet in its cash.
     pub funding: Usd,

@@ -11,7 +11,7 @@ use wire::Span;
 const FRESH_PER_STALE: u64 = 10;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Limits {
+pub struct Limits {
     /// How long a link may be stale at a stretch, besides the time for which it is awaited.
     pub brief: Span,
     /// The most that changes of leader can add to that. A collateral ledger names its terms itself.
@@ -19,16 +19,16 @@ pub(crate) struct Limits {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Staleness {
+pub struct Staleness {
     /// How much of each of the [`Limits`] is used.
-    used: Span,
-    refunded: Span,
+    pub used: Span,
+    pub refunded: Span,
     /// The term of the link's ledger when the link was last fresh.
-    term: u64,
+    pub term: u64,
     /// Whether the venue's own interruption has played a part since then.
-    interrupted: bool,
+    pub interrupted: bool,
     /// For how much longer it may be dark, and still be awaited after an interruption.
-    awaitable_for: Span,
+    pub awaitable_for: Span,
 }
 
 impl Staleness {

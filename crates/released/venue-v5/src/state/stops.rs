@@ -21,7 +21,7 @@ use super::depth::rank;
 use super::orders::Order;
 
 /// What an order waits for: the mark to fall, the mark to rise, or the time of its next try.
-type Wait = u8;
+pub type Wait = u8;
 const WAITS: [Wait; 3] = [Side::Buy as Wait, Side::Sell as Wait, RETRY];
 const RETRY: Wait = 2;
 
@@ -31,9 +31,9 @@ fn parked((account, wait, place): HeldKey, side: Side) -> HeldKey {
 }
 
 /// An order's rank in its wait, and then its arrival. The lowest falls due first.
-type Place = (u64, u64);
+pub type Place = (u64, u64);
 
-pub(crate) type HeldKey = (AccountId, Wait, Place);
+pub type HeldKey = (AccountId, Wait, Place);
 
 /// How soon a fired order is tried again. Marks move no more often by default.
 const RETRY_AFTER: Span = Span::millis(100);
@@ -47,19 +47,19 @@ const LEVELS_MAX: usize = 64;
 const HIDING_MAX: usize = 64;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Stops {
-    held: Sorted<HeldKey, Held>,
+pub struct Stops {
+    pub held: Sorted<HeldKey, Held>,
     /// For each wait, the first order of each account that is not in `queue`.
-    firsts: [Sorted<Place, AccountId>; WAITS.len()],
-    queue: Sorted<AccountId>,
+    pub firsts: [Sorted<Place, AccountId>; WAITS.len()],
+    pub queue: Sorted<AccountId>,
     /// Where in `queue` the next turn begins.
-    next: AccountId,
+    pub next: AccountId,
     /// For a fall and for a rise.
-    reached: [Reached; 2],
+    pub reached: [Reached; 2],
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Held {
+pub struct Held {
     pub id: OrderId,
     /// Whether it is a stop, and not a take-profit.
     pub is_stop: bool,
@@ -67,13 +67,13 @@ pub(crate) struct Held {
 
 /// The levels that the mark has left while turns were still to come.
 #[derive(Clone, Default)]
-struct Reached {
+pub struct Reached {
     /// Each level's rank, and the last arrival before the mark left it. Highest first.
-    levels: Vec<(u64, u64)>,
+    pub levels: Vec<(u64, u64)>,
     /// Where in `firsts` the pass has got to, until it ends.
-    pass: Option<Place>,
+    pub pass: Option<Place>,
     /// For each position that has opened since a level was left, an arrival later than that level's.
-    opened: Sorted<AccountId, u64>,
+    pub opened: Sorted<AccountId, u64>,
 }
 
 /// Flags for the parts that follow the levels. Without `opened`, the bytes are those of version 4.
@@ -104,11 +104,11 @@ impl BorshDeserialize for Reached {
 
 /// For each wait, the highest rank that is due.
 #[derive(Clone, Copy)]
-pub(crate) struct Due([u64; WAITS.len()]);
+pub struct Due(pub [u64; WAITS.len()]);
 
 /// For each wait, the rank at which a market next has a turn to serve. By default it has one now.
 #[derive(Clone, Copy)]
-pub(crate) struct Soonest([Option<u64>; WAITS.len()]);
+pub struct Soonest(pub [Option<u64>; WAITS.len()]);
 
 impl Default for Soonest {
     fn default() -> Self {

@@ -11,10 +11,10 @@ use table::{Listed, Table, Value};
 use super::collections::{Inline, Sorted};
 
 /// A longer list becomes a tree, so that no write moves or copies more than this many entries.
-pub(super) const LIST_MAX: usize = 64;
+pub const LIST_MAX: usize = 64;
 
 /// A key that is searched for only among those of its group.
-pub(crate) trait Grouped: Ord + Copy + Send + Sync + 'static {
+pub trait Grouped: Ord + Copy + Send + Sync + 'static {
     /// Past this many groups, several share a stripe.
     const STRIPES: u32;
 
@@ -23,14 +23,14 @@ pub(crate) trait Grouped: Ord + Copy + Send + Sync + 'static {
 
 /// A list of up to `N` entries is in its stripe's row. It is encoded in order of group, and then of key.
 #[derive(Clone)]
-pub(super) struct Stripes<K: Grouped, V: Value, const N: usize>(pub Table<Stripe<K, V, N>>);
+pub struct Stripes<K: Grouped, V: Value, const N: usize>(pub Table<Stripe<K, V, N>>);
 
 /// Copies of the stripes that hold some groups.
-pub(super) struct Excerpt<K, V, const N: usize>(Vec<(u32, Stripe<K, V, N>)>);
+pub struct Excerpt<K, V, const N: usize>(pub Vec<(u32, Stripe<K, V, N>)>);
 
 /// It is encoded as a list in order of key.
 #[derive(Clone)]
-pub(crate) enum Stripe<K, V, const N: usize> {
+pub enum Stripe<K, V, const N: usize> {
     List(Inline<(K, V), N>),
     Tree(Sorted<K, V>),
 }

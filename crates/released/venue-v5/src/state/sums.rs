@@ -19,10 +19,10 @@ const LEVELS: u8 = 5;
 
 /// Each account has a small tree of its own, so a change finds all its levels in a few lines of memory.
 #[derive(Clone, Default)]
-pub(super) struct Sums(Sorted<AccountId, Spans>);
+pub struct Sums(pub Sorted<AccountId, Spans>);
 
 /// By asset, by level, and then by the number of the span. It is never empty.
-type Spans = Sorted<(AssetId, u8, u64), Tally>;
+pub type Spans = Sorted<(AssetId, u8, u64), Tally>;
 
 impl Sums {
     #[inline]

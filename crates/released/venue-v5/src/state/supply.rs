@@ -8,14 +8,14 @@ use super::totals::AssetTotals;
 use crate::math::clamp_unsigned;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Supply {
+pub struct Supply {
     pub cap: Option<Amount>,
     /// What was locked on each lien before there was a cap, and so before there was a price.
     pub early: Sorted<LienId, Amount>,
     /// The sum of the holders' reserves.
     pub reserved: Amount,
     /// Units that debtors traded against and the venue never received.
-    lost: Amount,
+    pub lost: Amount,
     /// Deposits to the fund that found no room.
     pub deposits_waiting: Amount,
     /// The lowest minimum balance that its ledger has been sent since the link was last repaired.

@@ -11,11 +11,11 @@ use triomphe::Arc;
 const NEWEST_MAX: usize = 192;
 
 #[derive(Clone, Default)]
-pub(super) struct Toggles {
-    newest: Vec<u64>,
+pub struct Toggles {
+    pub newest: Vec<u64>,
     /// These are sorted, and have no number twice. A clone shares them.
-    recent: Arc<Vec<u64>>,
-    old: Arc<Vec<u64>>,
+    pub recent: Arc<Vec<u64>>,
+    pub old: Arc<Vec<u64>>,
 }
 
 impl Toggles {

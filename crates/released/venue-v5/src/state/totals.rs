@@ -9,7 +9,7 @@ use super::outflow::Outflow;
 use super::supply::Supply;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct AssetTotals {
+pub struct AssetTotals {
     pub claimed: Amount,
     /// The part of `claimed` that gives credit, as last announced.
     pub credited: Amount,

@@ -11,7 +11,7 @@ const KEPT: usize = 64;
 
 /// Oldest first. A clone shares them. The standard `Arc` would fence memory at every trade.
 #[derive(Clone, Default)]
-pub(crate) struct Trades(Arc<VecDeque<Trade>>);
+pub struct Trades(pub Arc<VecDeque<Trade>>);
 
 impl Trades {
     pub fn push(&mut self, trade: Trade) {

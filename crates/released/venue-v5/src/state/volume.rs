@@ -7,10 +7,10 @@ use crate::math::clamp_unsigned;
 
 /// The totals are micro-dollars, and stop growing at about $18 trillion.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Volume {
-    period: u64,
-    in_period: u64,
-    in_period_before: u64,
+pub struct Volume {
+    pub period: u64,
+    pub in_period: u64,
+    pub in_period_before: u64,
 }
 
 impl Volume {

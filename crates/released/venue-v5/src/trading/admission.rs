@@ -38,7 +38,7 @@ use crate::state::stake::Exposure;
 use crate::state::stops::Held;
 
 /// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
-pub(super) struct Round {
+pub struct Round {
     pub ids: u64,
     /// It uses three runs of so many `places`: for held orders that are changed, for orders that go early,
     /// and for all others.
@@ -52,7 +52,7 @@ pub(super) struct Round {
 
 /// What a shard of accounts has made of its commands.
 #[derive(Default)]
-pub(super) struct Admitted {
+pub struct Admitted {
     pub requests: Requests,
     /// By command. One that waits has the results of its first instructions.
     pub outcomes: Vec<(u32, Outcome)>,
@@ -67,17 +67,17 @@ pub(super) struct Admitted {
 }
 
 /// Why an instruction does not run now.
-pub(super) enum NotNow {
+pub enum NotNow {
     Refused(Refusal),
     /// It depends on one that is in flight, and waits for the next round.
     Waits,
 }
 
-pub(super) type Answer = Result<InstructionResult, NotNow>;
+pub type Answer = Result<InstructionResult, NotNow>;
 
 /// What an account has sent to the markets in this round.
 #[derive(Default)]
-pub(super) struct InFlight {
+pub struct InFlight {
     pub sent: SmallVec<[Sent; 10]>,
     /// Those where its position or its reserve is likely to change.
     pub unsettled: SmallVec<[MarketId; 8]>,
@@ -85,14 +85,14 @@ pub(super) struct InFlight {
     /// How many legs their fills could add.
     pub legs: usize,
     /// The most margin that those orders could need beyond their reserves.
-    claimed: Usd,
+    pub claimed: Usd,
     /// The part of that which was spare, and which their markets are given.
-    granted: Usd,
+    pub granted: Usd,
     /// More margin than they could free.
-    may_free: Usd,
+    pub may_free: Usd,
 }
 
-pub(super) struct Sent {
+pub struct Sent {
     pub market: MarketId,
     pub side: Side,
     /// A held order has none.
@@ -103,22 +103,22 @@ pub(super) struct Sent {
     pub is_unsettled: bool,
 }
 
-pub(super) struct Admission<'a, 'b> {
+pub struct Admission<'a, 'b> {
     pub owner: AccountMut<'b>,
     pub context: &'a mut Context,
-    treasury: &'a Treasury,
+    pub treasury: &'a Treasury,
     pub books: &'a Books,
-    round: &'a Round,
+    pub round: &'a Round,
     pub out: &'a mut Admitted,
     pub in_flight: InFlight,
     pub source: Source,
-    sender: Sender,
+    pub sender: Sender,
     /// The markets in which the current command replaces quotes.
     pub replacing: Markets,
     /// What backs its new risk, and what it is worth. No instruction changes those before it settles.
-    available: Option<Usd>,
-    worth: Option<Usd>,
-    orders_before: u32,
+    pub available: Option<Usd>,
+    pub worth: Option<Usd>,
+    pub orders_before: u32,
 }
 
 impl InFlight {
@@ -164,7 +164,7 @@ impl Admitted {
 }
 
 /// The result of an instruction from a key that has no account.
-pub(super) fn answer_stranger(shared: &Shared, instruction: &Instruction) -> InstructionResult {
+pub fn answer_stranger(shared: &Shared, instruction: &Instruction) -> InstructionResult {
     let answer = || match *instruction {
         Instruction::CancelAll { market } => {
             market.map(|market| shared.listings.market(market)).transpose()?;

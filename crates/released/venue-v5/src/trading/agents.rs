@@ -18,20 +18,20 @@ use crate::state::account::AccountId;
 use crate::{AGENT_LIFE_MAX, AGENTS_MAX};
 
 /// It makes its order the agent's, unless the market refuses it.
-pub(super) struct AgentsAmendment {
+pub struct AgentsAmendment {
     pub source: Source,
-    account: AccountId,
-    agent: Key,
+    pub account: AccountId,
+    pub agent: Key,
 }
 
-pub(crate) fn no_account() -> Refusal {
+pub fn no_account() -> Refusal {
     Refusal::invalid("the account has no collateral here; lock some and wait for its credit")
 }
 
 impl AccountRef<'_> {
     /// Whether `signer` may trade for it.
     #[inline]
-    pub(crate) fn allows(&self, signer: &Key) -> bool {
+    pub fn allows(&self, signer: &Key) -> bool {
         let is_agent = |it: &Agent| it.key == *signer && self.shared.now < it.until;
         signer.owns(&self.account.key) || self.account.agents.iter().any(is_agent)
     }
@@ -39,7 +39,7 @@ impl AccountRef<'_> {
 
 impl Traders {
     /// The account that `signer` is trading for, or `None` if it owns that and it is not open.
-    pub(crate) fn authorise(
+    pub fn authorise(
         &self,
         shared: &Shared,
         signer: &Key,
@@ -56,7 +56,7 @@ impl Traders {
             .ok_or(Refusal::NotAllowed)
     }
 
-    pub(crate) fn approve_agent(
+    pub fn approve_agent(
         &mut self,
         context: &mut Context,
         shared: &Shared,
@@ -91,19 +91,19 @@ impl Traders {
 
 impl Admission<'_, '_> {
     #[inline]
-    pub(super) fn notes_orders_of(&self, signer: &Key) -> bool {
+    pub fn notes_orders_of(&self, signer: &Key) -> bool {
         !signer.owns(&self.owner.account.key)
             && self.owner.shared.has(Change::AgentsTakeTheirOrders)
     }
 
     #[inline]
-    pub(super) fn sender_for(&self, signer: &Key) -> Sender {
+    pub fn sender_for(&self, signer: &Key) -> Sender {
         let is_agent = !signer.owns(&self.owner.account.key)
             && self.owner.shared.has(Change::AgentsSpareRelatives);
         if is_agent { Sender::Agent(*signer) } else { Sender::Owner }
     }
 
-    pub(super) fn note_amendment(&mut self, signer: &Key) {
+    pub fn note_amendment(&mut self, signer: &Key) {
         if self.notes_orders_of(signer) {
             let (source, account) = (self.source, self.owner.id);
             self.out.agents_amendments.push(AgentsAmendment { source, account, agent: *signer });
@@ -112,7 +112,7 @@ impl Admission<'_, '_> {
 }
 
 impl Exchange<'_> {
-    pub(super) fn follow_amendment(&mut self, by: &AgentsAmendment, result: &InstructionResult) {
+    pub fn follow_amendment(&mut self, by: &AgentsAmendment, result: &InstructionResult) {
         if let InstructionResult::Placed { order, .. } = *result
             && self.traders.accounts[by.account].orders().get(order).is_some()
         {
@@ -123,7 +123,7 @@ impl Exchange<'_> {
 
 impl AccountMut<'_> {
     /// Removes the orders of its revoked agents, and returns whether the last of them is gone.
-    pub(super) fn remove_revoked_orders(
+    pub fn remove_revoked_orders(
         &mut self,
         context: &mut Context,
         requests: &mut Requests,

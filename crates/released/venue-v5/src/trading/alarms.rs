@@ -15,13 +15,13 @@ use crate::state::account::AccountId;
 use crate::state::collections::Sorted;
 
 /// It is for a group's switch, or else for the account's first expiry.
-type Alarm = (Stamp, AccountId, Option<GroupId>);
+pub type Alarm = (Stamp, AccountId, Option<GroupId>);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Alarms(Sorted<Alarm>);
+pub struct Alarms(pub Sorted<Alarm>);
 
 impl Alarms {
-    pub(super) fn of_groups(&self) -> impl Iterator<Item = Alarm> {
+    pub fn of_groups(&self) -> impl Iterator<Item = Alarm> {
         self.0.keys().copied().filter(|(.., group)| group.is_some())
     }
 
@@ -37,12 +37,12 @@ impl Alarms {
 
 impl AccountMut<'_> {
     /// Sets the alarm of a group's switch, or with no group that of the account's expiries.
-    pub(super) fn move_alarm(&mut self, group: Option<GroupId>, at: Option<Stamp>) {
+    pub fn move_alarm(&mut self, group: Option<GroupId>, at: Option<Stamp>) {
         self.queue_alarm(group, at, at);
     }
 
     /// The same, but the venue looks at it `next` at another time.
-    pub(super) fn queue_alarm(
+    pub fn queue_alarm(
         &mut self,
         group: Option<GroupId>,
         at: Option<Stamp>,
@@ -64,14 +64,14 @@ impl AccountMut<'_> {
     }
 
     /// For an account that is being closed.
-    pub(crate) fn clear_alarms(&mut self) {
+    pub fn clear_alarms(&mut self) {
         let Some(options) = &self.account.options else { return };
         let groups = Vec::from_iter(options.groups.iter().map(|it| Some(it.id)));
         groups.into_iter().chain([None]).for_each(|group| self.move_alarm(group, None));
     }
 
     /// The alarm is not put back when an order goes, so replacing quotes that expire seldom moves it.
-    pub(super) fn expire_at(&mut self, order: OrderId, at: Stamp) {
+    pub fn expire_at(&mut self, order: OrderId, at: Stamp) {
         self.options().expiries.add((at, order));
         if self.options().expiry_alarm.is_none_or(|alarm| at < alarm) {
             self.move_alarm(None, Some(at));
@@ -100,7 +100,7 @@ impl AccountMut<'_> {
 
 impl Traders {
     /// Makes due the groups' switches that would fire by `latest`.
-    pub(super) fn run_out_group_switches(&mut self, shared: &Shared, latest: Stamp) {
+    pub fn run_out_group_switches(&mut self, shared: &Shared, latest: Stamp) {
         let soon = self.queues.alarms.0.keys().take_while(|(at, ..)| *at <= latest);
         let armed = soon.filter(|&&(at, id, group)| {
             let mut groups = self.accounts[id].groups().iter();
@@ -113,7 +113,7 @@ impl Traders {
 }
 
 impl Exchange<'_> {
-    pub(crate) fn serve_alarms(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn serve_alarms(&mut self, context: &mut Context, budget: &mut Budget) {
         self.follow_up(context);
         while let Some((_, id, group)) = self.traders.queues.alarms.due(self.shared.now)
             && !budget.is_spent()

@@ -20,7 +20,7 @@ use crate::state::orders::{Order, Ticket, limit_of};
 
 /// What is to change. `total` counts what has filled.
 #[derive(Clone, Copy)]
-pub(super) struct Changes {
+pub struct Changes {
     pub price: Option<Price>,
     pub total: Option<Size>,
     pub trigger: Option<Price>,
@@ -28,7 +28,7 @@ pub(super) struct Changes {
 
 /// How an amendment sizes an order, which may fill while it is on its way.
 #[derive(Clone, Copy)]
-pub(super) enum Resize {
+pub enum Resize {
     /// With what has filled.
     Total(Size),
     /// Its sender may not have known of the fills so far, so the order never trades more in all than
@@ -47,7 +47,7 @@ impl Resize {
 }
 
 impl Admission<'_, '_> {
-    pub(super) fn amend(&mut self, order: OrderRef, price: Price, size: Size) -> Answer {
+    pub fn amend(&mut self, order: OrderRef, price: Price, size: Size) -> Answer {
         let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
         let order = self.owner.account.orders()[slot].terms;
         check_size(size, &self.owner.shared.listings[order.market])?;
@@ -59,7 +59,7 @@ impl Admission<'_, '_> {
         self.change_order(slot, price, None, Resize::Left(size))
     }
 
-    pub(super) fn modify(&mut self, order: OrderRef, changes: Changes) -> Answer {
+    pub fn modify(&mut self, order: OrderRef, changes: Changes) -> Answer {
         let Changes { price, total, trigger } = changes;
         Refusal::unless(
             price.is_some() || total.is_some() || trigger.is_some(),
@@ -116,7 +116,7 @@ impl Admission<'_, '_> {
 impl Matcher<'_> {
     /// Takes an order off the book for `new`. It may have filled since that was admitted, and is
     /// cancelled if that leaves nothing.
-    pub(super) fn replace(
+    pub fn replace(
         &mut self,
         id: AccountId,
         new: Ticket,
@@ -159,7 +159,7 @@ impl Matcher<'_> {
 
     /// Refuses to replace `old` by `taker` if that would fail at its first fill, or stop where either
     /// side is spared. Its rest could not stay across that maker's price.
-    pub(super) fn look_ahead(
+    pub fn look_ahead(
         &mut self,
         old: &Order,
         taker: &Taker,

@@ -11,7 +11,7 @@ use crate::state::account::AccountId;
 
 /// A command of an open account.
 #[derive(Clone, Copy)]
-pub(super) struct Queued<'a> {
+pub struct Queued<'a> {
     pub account: AccountId,
     pub command: u32,
     /// The place of its first instruction among all those of the block.
@@ -22,12 +22,12 @@ pub(super) struct Queued<'a> {
 
 /// The commands of one account that have yet to run.
 #[derive(Clone, Copy)]
-pub(super) struct Backlog<'a> {
-    account: AccountId,
-    commands: &'a [Queued<'a>],
+pub struct Backlog<'a> {
+    pub account: AccountId,
+    pub commands: &'a [Queued<'a>],
     /// How many instructions of the first have run.
-    done: usize,
-    steps: u32,
+    pub done: usize,
+    pub steps: u32,
 }
 
 impl ForAccount for Backlog<'_> {
@@ -40,7 +40,7 @@ impl ForAccount for Backlog<'_> {
     }
 }
 
-pub(super) fn instruction_count(action: &Action) -> u32 {
+pub fn instruction_count(action: &Action) -> u32 {
     if let Action::Trade { instructions, .. } = action { instructions.len() as u32 } else { 0 }
 }
 

@@ -24,23 +24,23 @@ use crate::state::orders::{Order, Ticket, limit_of};
 use crate::state::stops::{Due, Held};
 
 /// A fill has opened `size`, which orders on `exit_side` would close.
-pub(super) struct EntryFill {
+pub struct EntryFill {
     pub entry: OrderId,
-    bracket: Bracket,
+    pub bracket: Bracket,
     pub market: MarketId,
     pub exit_side: Side,
-    size: Size,
+    pub size: Size,
 }
 
-pub(super) struct LegFill {
-    entry: OrderId,
-    leg: OrderId,
-    size: Size,
-    has_closed: bool,
+pub struct LegFill {
+    pub entry: OrderId,
+    pub leg: OrderId,
+    pub size: Size,
+    pub has_closed: bool,
 }
 
 /// Refuses legs that are malformed, or that would fire at the price where the entry is expected to fill.
-pub(super) fn check_bracket(
+pub fn check_bracket(
     entry: &NewOrder,
     bracket: &Bracket,
     market: &MarketState,
@@ -78,7 +78,7 @@ impl Matcher<'_> {
     /// Lists what a fill of `size` means for the brackets of a party that has options. It has left the
     /// position `past_zero` in its own direction.
     #[cold]
-    pub(super) fn note_bracket_fill(
+    pub fn note_bracket_fill(
         &mut self,
         party: &Party,
         side: Side,
@@ -107,13 +107,13 @@ impl Matcher<'_> {
 impl Shared {
     /// How many of the `reserved` legs count toward deposits and limits.
     #[inline]
-    pub(super) fn counted_legs(&self, reserved: u32) -> u32 {
+    pub fn counted_legs(&self, reserved: u32) -> u32 {
         if self.has(Change::LegsAreReserved) { reserved } else { 0 }
     }
 }
 
 impl Traders {
-    pub(crate) fn count_reserved_legs(&mut self) {
+    pub fn count_reserved_legs(&mut self) {
         let accounts = (0..self.accounts.len()).map(|id| &self.accounts[AccountId(id)]);
         self.queues.reserved_legs = accounts.map(Account::reserved_legs).sum();
     }
@@ -122,7 +122,7 @@ impl Traders {
 impl Account {
     /// Its open orders, and the legs that its entries could yet open.
     #[inline]
-    pub(crate) fn orders_with_legs(&self, shared: &Shared) -> u32 {
+    pub fn orders_with_legs(&self, shared: &Shared) -> u32 {
         self.open_orders + shared.counted_legs(self.reserved_legs())
     }
 
@@ -142,7 +142,7 @@ impl Account {
 
 impl Exchange<'_> {
     /// Adds a fill to each leg. One that is not open is placed anew, so no fill is left unprotected.
-    pub(super) fn grow_legs(&mut self, context: &mut Context, id: AccountId, fill: &EntryFill) {
+    pub fn grow_legs(&mut self, context: &mut Context, id: AccountId, fill: &EntryFill) {
         for trigger in fill.bracket.triggers() {
             let (account, is_stop) =
                 (&mut self.traders.accounts[id], matches!(trigger, Trigger::Stop { .. }));
@@ -178,14 +178,14 @@ impl Exchange<'_> {
     }
 
     /// A leg that closes the position also cancels the rest of its entry, which would open it again.
-    pub(super) fn follow_leg(&mut self, context: &mut Context, id: AccountId, fill: &LegFill) {
+    pub fn follow_leg(&mut self, context: &mut Context, id: AccountId, fill: &LegFill) {
         self.shrink_other_leg(context, id, fill);
         if fill.has_closed {
             self.cancel_entry(context, id, fill.entry);
         }
     }
 
-    pub(super) fn cancel_entry(&mut self, context: &mut Context, id: AccountId, entry: OrderId) {
+    pub fn cancel_entry(&mut self, context: &mut Context, id: AccountId, entry: OrderId) {
         let account = &self.traders.accounts[id];
         if let Some(slot) = account.orders().find(OrderRef::Id(entry)) {
             let change =

@@ -18,33 +18,33 @@ use crate::state::stake::{Exposure, Stake};
 
 /// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
 /// this far from it.
-pub(crate) const NEAR_MARK: Rate = Rate(2_500);
+pub const NEAR_MARK: Rate = Rate(2_500);
 
 /// What admission has kept back for an account's incoming orders, and at most how many markets they
 /// are in beside those where it has orders.
-pub(super) struct Grant {
+pub struct Grant {
     pub account: AccountId,
     pub markets: usize,
     pub total: Usd,
 }
 
 /// An account as the pass found it.
-pub(super) struct Start {
+pub struct Start {
     /// Its exposure in this market, and in all the others.
-    here: Exposure,
-    elsewhere: Exposure,
+    pub here: Exposure,
+    pub elsewhere: Exposure,
     /// There is none if no other market can change it.
-    share: Option<Share>,
+    pub share: Option<Share>,
 }
 
 /// One market's part of an account's spare margin, and of its net unrealised result.
-struct Share {
-    spare: Usd,
-    unrealised: Usd,
+pub struct Share {
+    pub spare: Usd,
+    pub unrealised: Usd,
 }
 
 /// A fill that the account may have.
-pub(super) struct Cleared {
+pub struct Cleared {
     /// Whether that is only because it reduces the position.
     pub only_reduces: bool,
     /// Whether it could be too much together with other markets' fills.
@@ -64,7 +64,7 @@ impl Share {
 
 impl Matcher<'_> {
     /// `is_reserved` says whether the party's order reserves margin.
-    pub(super) fn clear(
+    pub fn clear(
         &mut self,
         deal: &Deal,
         party: &Party,
@@ -122,7 +122,7 @@ impl Matcher<'_> {
 
     /// Checks an order that admission has not, or that has filled since. It needs no share, as it adds
     /// no risk until it fills.
-    pub(super) fn check_margin(
+    pub fn check_margin(
         &mut self,
         id: AccountId,
         order: &NewOrder,

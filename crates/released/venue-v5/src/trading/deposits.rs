@@ -18,20 +18,20 @@ fn deposit(count: usize) -> Usd {
 }
 
 /// What a release or a payout must leave in an account that has `open` orders.
-pub(crate) fn order_deposit(open: u32) -> Usd {
+pub fn order_deposit(open: u32) -> Usd {
     if open > FEW_ORDERS { deposit(open as usize) } else { Usd::ZERO }
 }
 
 /// Refuses unless an account may have so many `open` orders, and the venue so many `in_all`.
 #[inline]
-pub(super) fn check_room(open: usize, in_all: usize) -> Result<(), Refusal> {
+pub fn check_room(open: usize, in_all: usize) -> Result<(), Refusal> {
     Refusal::unless_within("open orders", open, ACCOUNT_ORDERS_MAX)?;
     Refusal::unless_within("orders at the venue", in_all, VENUE_ORDERS_MAX)
 }
 
 /// Refuses unless an account that is `worth` so much has the deposit for `count` of one kind.
 #[inline]
-pub(crate) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
+pub fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
     let needed = deposit(count);
     if worth < needed { Err(Refusal::MarginShort { needed, available: worth }) } else { Ok(()) }
 }
@@ -40,7 +40,7 @@ impl AccountMut<'_> {
     /// Takes away what an account has, once it is worth under half the deposit for that. The other
     /// half is so that a small loss cancels nothing. An account that is still trading can lose only
     /// orders, and one in breach is left to liquidation.
-    pub(crate) fn enforce_deposits(&mut self, context: &mut Context, standing: &Standing) {
+    pub fn enforce_deposits(&mut self, context: &mut Context, standing: &Standing) {
         let worth = (standing.accepted_solvency() + standing.benefit()).max(Usd::ZERO);
         let is_short = |count| worth + worth < deposit(count);
         if is_short(self.account.open_orders as usize) && !standing.in_breach() {

@@ -17,7 +17,7 @@ const ENTRIES_MAX: usize = 16;
 impl Matcher<'_> {
     /// Ends the exits of each position that `deal` has just closed. Returns how many orders it removed.
     #[inline]
-    pub(super) fn end_exits(&mut self, deal: &Deal, places: [usize; 2]) -> usize {
+    pub fn end_exits(&mut self, deal: &Deal, places: [usize; 2]) -> usize {
         let mut removed = 0;
         for (place, (party, side)) in places.into_iter().zip(deal.legs()) {
             let participant = &self.sheet.participants[place];
@@ -86,7 +86,7 @@ impl Matcher<'_> {
     }
 
     /// Cancels the partly filled orders on `side`, whose rest would open the position again with no stop.
-    pub(super) fn cancel_entries(&mut self, id: AccountId, side: Side) -> usize {
+    pub fn cancel_entries(&mut self, id: AccountId, side: Side) -> usize {
         let account = &self.traders.accounts[id];
         let recorded = account.orders().walk_back(account.quote(self.id()).orders);
         let unchanged = recorded.filter(|it| self.changed_order(id, it.id).is_none());

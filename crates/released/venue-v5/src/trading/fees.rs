@@ -9,7 +9,7 @@ use crate::math::{share_ceil, value_floor};
 use crate::scopes::AccountRef;
 use crate::state::account::{AccountId, FUND};
 
-pub(crate) struct Rates {
+pub struct Rates {
     pub taker: Rate,
     pub maker: Rate,
 }
@@ -27,7 +27,7 @@ impl Rates {
 }
 
 impl<'a> AccountRef<'a> {
-    pub(crate) fn fee_tier(&self) -> Option<&'a FeeTier> {
+    pub fn fee_tier(&self) -> Option<&'a FeeTier> {
         self.fee_tier_after(|| Usd::ZERO)
     }
 
@@ -44,7 +44,7 @@ impl<'a> AccountRef<'a> {
 impl Matcher<'_> {
     /// The taker's fee and the maker's.
     #[inline]
-    pub(super) fn fees(
+    pub fn fees(
         &self,
         taker: &Taker,
         maker: AccountId,

@@ -17,7 +17,7 @@ use crate::state::orders::Order;
 
 impl Matcher<'_> {
     /// What a resting `order` could do for `id`, or why it would be cancelled instead.
-    pub(super) fn fillable(
+    pub fn fillable(
         &mut self,
         id: AccountId,
         maker: &Maker,
@@ -37,7 +37,7 @@ impl Matcher<'_> {
     }
 
     /// Whether an order would meet one that can fill. Makers in its way that could not are cancelled.
-    pub(super) fn would_fill(
+    pub fn would_fill(
         &mut self,
         taker: &Taker,
         own: &mut OwnOrders,

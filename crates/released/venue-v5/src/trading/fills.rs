@@ -10,7 +10,7 @@ use crate::state::collections::push_with;
 use crate::state::holders::entry_rank;
 
 /// A trade that both sides have been cleared for. `size` and `notional` are not negative.
-pub(crate) struct Deal {
+pub struct Deal {
     pub market: MarketId,
     pub kind: FillKind,
     /// The taker's side.
@@ -23,9 +23,9 @@ pub(crate) struct Deal {
 }
 
 /// The venue's id for an order, and its owner's.
-pub(crate) type OrderIds = (OrderId, Option<ClientOrderId>);
+pub type OrderIds = (OrderId, Option<ClientOrderId>);
 
-pub(crate) struct Party {
+pub struct Party {
     pub id: AccountId,
     pub order: Option<OrderIds>,
     pub fee: Usd,
@@ -57,13 +57,13 @@ impl Deal {
 
 impl Matcher<'_> {
     /// Makes a trade off the book.
-    pub(crate) fn settle_deal(&mut self, deal: &Deal) {
+    pub fn settle_deal(&mut self, deal: &Deal) {
         let places = self.fill_both_sides(deal);
         self.end_exits(deal, places);
     }
 
     /// Returns the places of the two participants, which the caller must pass to [`end_exits`](Self::end_exits).
-    pub(super) fn fill_both_sides(&mut self, deal: &Deal) -> [usize; 2] {
+    pub fn fill_both_sides(&mut self, deal: &Deal) -> [usize; 2] {
         let Deal { market, kind, side, size, price, .. } = *deal;
         let places = deal.legs().map(|(party, _)| self.join(party.id));
         places.into_iter().for_each(|place| self.pay_funding(place));

@@ -10,9 +10,9 @@ use crate::state::orders::{Ticket, limit_of};
 use crate::state::stake::{NetPosition, Quote};
 
 /// The most that may rest at one price, or on one side for one account.
-pub(super) const RESTING_MAX: Size = Size(10 * Size::MAX.0);
+pub const RESTING_MAX: Size = Size(10 * Size::MAX.0);
 
-pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
+pub fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
     if market.status == MarketStatus::Delisted {
         return Err(Refusal::MarketDelisted);
     }
@@ -26,7 +26,7 @@ pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), R
     order.trigger.map(trigger_mark).map_or(Ok(()), check_price)
 }
 
-pub(super) fn check_size(size: Size, market: &MarketState) -> Result<(), Refusal> {
+pub fn check_size(size: Size, market: &MarketState) -> Result<(), Refusal> {
     let lot = market.terms.lot;
     if !(Size(1)..=Size::MAX).contains(&size) {
         return Err(Refusal::out_of_range("size"));
@@ -35,7 +35,7 @@ pub(super) fn check_size(size: Size, market: &MarketState) -> Result<(), Refusal
 }
 
 /// A tick that is wider than the band could leave no price to trade at, so it is waived.
-pub(super) fn check_limit(price: Price, market: &MarketState) -> Result<(), Refusal> {
+pub fn check_limit(price: Price, market: &MarketState) -> Result<(), Refusal> {
     let (tick, mark) = (market.terms.tick, market.mark());
     check_price(price)?;
     let is_waived =
@@ -47,19 +47,19 @@ pub(super) fn check_limit(price: Price, market: &MarketState) -> Result<(), Refu
     }
 }
 
-pub(super) fn trigger_mark(trigger: Trigger) -> Price {
+pub fn trigger_mark(trigger: Trigger) -> Price {
     let (Trigger::Stop { mark } | Trigger::TakeProfit { mark }) = trigger;
     mark
 }
 
 #[inline]
-pub(super) fn can_rest(order: &NewOrder) -> bool {
+pub fn can_rest(order: &NewOrder) -> bool {
     matches!(order.kind, OrderKind::Limit { .. } | OrderKind::PostOnly { .. })
 }
 
 /// The worst price that `order` may fill at, if the market can take it now.
 #[inline]
-pub(super) fn limit_for(order: &NewOrder, market: &MarketState) -> Result<Price, Refusal> {
+pub fn limit_for(order: &NewOrder, market: &MarketState) -> Result<Price, Refusal> {
     market.require_open()?;
     let limit = match order.kind {
         OrderKind::Market { slippage } => market.worst_price(order.side, slippage),
@@ -74,7 +74,7 @@ pub(super) fn limit_for(order: &NewOrder, market: &MarketState) -> Result<Price,
 
 /// An order is judged with what it has filled, and not again once it has fired.
 #[inline]
-pub(super) fn check_value(
+pub fn check_value(
     shared: &Shared,
     Ticket { order, filled, fired, .. }: &Ticket,
     position: impl FnOnce() -> NetPosition,
@@ -91,7 +91,7 @@ pub(super) fn check_value(
 
 /// Adds an order to `quote`. It needs initial margin unless, with the others on its side, it only reduces.
 #[inline]
-pub(super) fn needs_margin(
+pub fn needs_margin(
     order: &NewOrder,
     limit: Price,
     quote: &mut Quote,

@@ -24,14 +24,14 @@ use crate::{AGENTS_MAX, GROUPS_MAX, MAKERS_ASSURED};
 const GROUP_AGENTS_MAX: usize = 2 * AGENTS_MAX;
 
 /// The result of an instruction that only changes a group's settings.
-pub(super) const NOTHING_CANCELLED: InstructionResult = InstructionResult::Cancelled { orders: 0 };
+pub const NOTHING_CANCELLED: InstructionResult = InstructionResult::Cancelled { orders: 0 };
 
 impl Account {
-    pub(super) fn groups(&self) -> &[Group] {
+    pub fn groups(&self) -> &[Group] {
         self.options.as_ref().map_or(&[], |it| &it.groups)
     }
 
-    pub(super) fn group(&self, id: GroupId) -> Option<&Group> {
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
         self.options.as_ref()?.group(id)
     }
 
@@ -44,7 +44,7 @@ impl Account {
 }
 
 impl Admission<'_, '_> {
-    pub(super) fn check_joining(
+    pub fn check_joining(
         &mut self,
         group: GroupId,
         order: &NewOrder,
@@ -64,7 +64,7 @@ impl Admission<'_, '_> {
 
     /// Must come before a group is added to or set. Its switch may be due, and behind many others.
     /// A new one that `is_kept` afterwards needs room and a deposit.
-    pub(super) fn use_group(&mut self, group: GroupId, is_kept: bool) -> Result<(), Refusal> {
+    pub fn use_group(&mut self, group: GroupId, is_kept: bool) -> Result<(), Refusal> {
         self.owner.fire_group_switch_if_due(self.context, group);
         if !is_kept || self.owner.groups_in_use().any(|it| it.id == group) {
             return Ok(());
@@ -75,7 +75,7 @@ impl Admission<'_, '_> {
     }
 
     /// A `command` removes at once about as many orders as it could place, shared among its groups.
-    pub(super) fn cancel_group(&mut self, group: GroupId, command: &[Instruction]) -> Answer {
+    pub fn cancel_group(&mut self, group: GroupId, command: &[Instruction]) -> Answer {
         if self.in_flight.has_any_of(group) {
             return Err(NotNow::Waits);
         }
@@ -94,7 +94,7 @@ impl Admission<'_, '_> {
         Ok(InstructionResult::Cancelled { orders })
     }
 
-    pub(super) fn set_group_switch(&mut self, group: GroupId, after: Option<Span>) -> Answer {
+    pub fn set_group_switch(&mut self, group: GroupId, after: Option<Span>) -> Answer {
         check_delay(after)?;
         self.use_group(group, after.is_some())?;
         self.owner.move_alarm(Some(group), after.map(|after| self.owner.shared.now.after(after)));
@@ -104,7 +104,7 @@ impl Admission<'_, '_> {
 
 impl AccountMut<'_> {
     /// Leaves out those that are kept only because their switch has just run out.
-    pub(super) fn groups_in_use(&self) -> impl Iterator<Item = &Group> {
+    pub fn groups_in_use(&self) -> impl Iterator<Item = &Group> {
         self.account.groups().iter().filter(|it| {
             it.has_members()
                 || it.protection.is_some()
@@ -113,7 +113,7 @@ impl AccountMut<'_> {
         })
     }
 
-    pub(super) fn join_group(&mut self, group: GroupId, order: OrderId, signer: &Key) {
+    pub fn join_group(&mut self, group: GroupId, order: OrderId, signer: &Key) {
         let is_agent = !signer.owns(&self.account.key);
         let joined = self.options().group_mut(group);
         joined.join(order);
@@ -132,7 +132,7 @@ impl AccountMut<'_> {
         }
     }
 
-    pub(super) fn cancel_groups_of(&mut self, context: &mut Context, agent: &Key) {
+    pub fn cancel_groups_of(&mut self, context: &mut Context, agent: &Key) {
         let used = self.account.groups().iter().filter(|it| it.agents.contains(agent));
         for group in Vec::from_iter(used.map(|it| it.id)) {
             if self.cancel_group(context, group, OrderChange::Cancelled) > 0 {
@@ -150,7 +150,7 @@ impl AccountMut<'_> {
         self.options().group_mut(group).cancel(change)
     }
 
-    pub(super) fn fire_group_switch_if_due(&mut self, context: &mut Context, group: GroupId) {
+    pub fn fire_group_switch_if_due(&mut self, context: &mut Context, group: GroupId) {
         let cancel_at = self.account.group(group).and_then(|it| it.cancel_at);
         if let Some(at) = cancel_at.filter(|at| *at <= self.shared.now) {
             let until = self.shared.refuses_until(at);
@@ -162,7 +162,7 @@ impl AccountMut<'_> {
     }
 
     /// Ends the switches and protections of its groups, but for the first few that are `kept`.
-    pub(super) fn reset_groups(&mut self, context: &mut Context, kept: usize) {
+    pub fn reset_groups(&mut self, context: &mut Context, kept: usize) {
         let extra = self.groups_in_use().skip(kept).filter(|it| it.has_settings());
         for group in Vec::from_iter(extra.map(|it| it.id)) {
             self.move_alarm(Some(group), None);
@@ -171,7 +171,7 @@ impl AccountMut<'_> {
     }
 
     /// Removes the orders of its cancelled groups, and returns whether the last of them is gone.
-    pub(super) fn remove_cancelled_groups(
+    pub fn remove_cancelled_groups(
         &mut self,
         context: &mut Context,
         requests: &mut Requests,

@@ -28,22 +28,22 @@ const DUST: Usd = Usd::whole(10);
 const DUST_IN_THE_WAY: usize = MAKERS_MAX as usize - (IMPACT_NOTIONAL.0 / DUST.0) as usize;
 
 /// Dust used up a sample's steps. Some of it has been cancelled, so the next try gets further.
-pub(crate) struct Obstructed;
+pub struct Obstructed;
 
 #[derive(Default)]
-struct Trial {
+pub struct Trial {
     /// The stake and cash of each account before its first trial fill.
-    before: BTreeMap<AccountId, (Stake, Usd)>,
+    pub before: BTreeMap<AccountId, (Stake, Usd)>,
     /// Each account's dust, with what it would be told of the cancellation.
-    dust: BTreeMap<AccountId, Vec<(Order, OrderChange)>>,
-    is_out_of_steps: bool,
+    pub dust: BTreeMap<AccountId, Vec<(Order, OrderChange)>>,
+    pub is_out_of_steps: bool,
 }
 
 impl Matcher<'_> {
     /// The average price of the best [`IMPACT_NOTIONAL`] that could fill on `side`, if there is that
     /// much. It looks only if the best price is beyond the mark, as no other gives a premium.
     /// The market's pass must have no real fills.
-    pub(crate) fn impact_price(
+    pub fn impact_price(
         &mut self,
         side: Side,
         sampling: Sampling,

@@ -18,22 +18,22 @@ use crate::state::listings::is_within;
 use crate::state::orders::{Order, Ticket};
 
 /// An order that may meet the book, cut to its position if it is reduce-only.
-pub(super) struct Running {
-    account: AccountId,
-    ticket: Ticket,
-    limit: Price,
-    own: OwnOrders,
+pub struct Running {
+    pub account: AccountId,
+    pub ticket: Ticket,
+    pub limit: Price,
+    pub own: OwnOrders,
     pub taken: Taken,
 }
 
 /// How far an order had got when it was contested.
-pub(super) struct Progress {
-    steps: u32,
-    running: Option<Running>,
+pub struct Progress {
+    pub steps: u32,
+    pub running: Option<Running>,
 }
 
 /// Why an order does not go on.
-pub(super) enum Halt {
+pub enum Halt {
     Refused(Refusal),
     Contested,
 }
@@ -53,7 +53,7 @@ impl From<Contested> for Halt {
 impl Matcher<'_> {
     /// Runs an order ahead of its turn unless it would trade, and returns whether it did.
     #[inline]
-    pub(super) fn receive_early(&mut self, incoming: &mut Incoming) -> bool {
+    pub fn receive_early(&mut self, incoming: &mut Incoming) -> bool {
         let rests = !self.crosses(&incoming.ticket.order, incoming.limit);
         if rests {
             incoming.arrival -= u64::from(std::mem::take(&mut incoming.head_start));
@@ -63,7 +63,7 @@ impl Matcher<'_> {
     }
 
     #[inline]
-    pub(super) fn receive(&mut self, incoming: &mut Incoming) -> Result<(), Contested> {
+    pub fn receive(&mut self, incoming: &mut Incoming) -> Result<(), Contested> {
         let Incoming { account, ticket, limit, arrival, amends, .. } = *incoming;
         self.arrival = arrival;
         let is_plain = can_rest(&ticket.order) && !ticket.order.reduce_only && amends.is_none();
@@ -172,7 +172,7 @@ impl Matcher<'_> {
     }
 
     /// Checks an order against the book and the position, as if `replaced` were gone.
-    pub(super) fn prepare(
+    pub fn prepare(
         &mut self,
         account: AccountId,
         mut ticket: Ticket,
@@ -214,12 +214,12 @@ impl Matcher<'_> {
     }
 
     /// An order has more steps once its market is alone, and is refused only then.
-    pub(super) fn out_of_steps(&self, refusal: Refusal) -> Halt {
+    pub fn out_of_steps(&self, refusal: Refusal) -> Halt {
         if self.is_alone() { refusal.into() } else { Halt::Contested }
     }
 
     /// Fills what it can and rests what it may. Returns the order as it then is on the book.
-    pub(super) fn run(
+    pub fn run(
         &mut self,
         running: &mut Running,
         budget: &mut Budget,
@@ -252,7 +252,7 @@ fn taker_for(id: AccountId, ticket: &Ticket, limit: Price) -> Taker {
 }
 
 #[inline]
-pub(super) fn placed(after: &Ticket, taken: &Taken) -> InstructionResult {
+pub fn placed(after: &Ticket, taken: &Taken) -> InstructionResult {
     let Taken { filled, notional, .. } = *taken;
     InstructionResult::Placed { order: after.id, filled, notional, open: after.order.size }
 }

@@ -16,7 +16,7 @@ const MAKERS_EACH: usize = 10;
 
 /// An order that is likely to fill.
 #[derive(Clone, Copy)]
-pub(crate) struct Demand {
+pub struct Demand {
     pub account: AccountId,
     pub market: MarketId,
     pub side: Side,
@@ -25,20 +25,20 @@ pub(crate) struct Demand {
 }
 
 #[derive(Clone, Copy)]
-struct Meeting {
-    market: MarketId,
-    taker: AccountId,
-    maker: AccountId,
-    order: OrderId,
+pub struct Meeting {
+    pub market: MarketId,
+    pub taker: AccountId,
+    pub maker: AccountId,
+    pub order: OrderId,
 }
 
 #[derive(Default)]
-pub(super) struct Lookahead {
+pub struct Lookahead {
     /// In the order in which they will run.
     pub demands: Vec<Demand>,
-    meetings: Vec<Meeting>,
+    pub meetings: Vec<Meeting>,
     /// How many of those have been reached.
-    reached: usize,
+    pub reached: usize,
 }
 
 impl Lookahead {

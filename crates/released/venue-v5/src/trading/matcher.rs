@@ -31,24 +31,24 @@ const SEARCHED_MAX: usize = 8;
 
 /// What a market cannot decide while others are matching. It is tried again once it is alone.
 #[derive(Debug)]
-pub(crate) struct Contested;
+pub struct Contested;
 
-pub(crate) struct Matcher<'a> {
+pub struct Matcher<'a> {
     pub shared: &'a Shared,
     pub treasury: &'a Treasury,
     pub market: &'a MarketState,
     pub book: &'a mut Book,
-    pub(super) traders: &'a Traders,
-    pub(super) company: Company<'a>,
-    pub(super) sheet: &'a mut Sheet,
+    pub traders: &'a Traders,
+    pub company: Company<'a>,
+    pub sheet: &'a mut Sheet,
     /// Where this market's participants begin on the sheet.
-    pub(super) first_participant: usize,
+    pub first_participant: usize,
     /// The arrival of the order that is being matched, or one that is later than all.
-    pub(super) arrival: u64,
+    pub arrival: u64,
 }
 
 /// Whether other markets are matching too.
-pub(super) enum Company<'a> {
+pub enum Company<'a> {
     Alone(&'a mut Allowance),
     Shared {
         markets: usize,
@@ -61,7 +61,7 @@ pub(super) enum Company<'a> {
 
 /// What some markets have done in a pass, in their order.
 #[derive(Default)]
-pub(super) struct Sheet {
+pub struct Sheet {
     /// The places of the markets that it is for.
     pub markets: Range<usize>,
     pub events: Vec<Event>,
@@ -69,12 +69,12 @@ pub(super) struct Sheet {
     /// The accounts and places of those that must settle, so that sorting them reads little.
     pub changed: Vec<(AccountId, u32)>,
     /// The current market's first few participants, which are searched, and the places of all later ones.
-    ids: Vec<AccountId>,
-    by_account: HashMap<(MarketId, AccountId), u32>,
+    pub ids: Vec<AccountId>,
+    pub by_account: HashMap<(MarketId, AccountId), u32>,
     /// How the current market's participants stood, for those that it has judged.
     pub starts: Vec<Start>,
     /// Where each changed order is among its participant's, but for the first few.
-    by_order: HashMap<OrderId, u32>,
+    pub by_order: HashMap<OrderId, u32>,
     /// The places of the trades' events, which are not numbered yet.
     pub trades: Vec<u32>,
     /// What the fund has earned since it last took part.
@@ -150,7 +150,7 @@ impl<'a> Matcher<'a> {
 
     /// Ends the market's part in the pass.
     #[inline]
-    pub(super) fn finish(self) {
+    pub fn finish(self) {
         let Sheet { participants, changed, starts, ids, .. } = self.sheet;
         starts.clear();
         if !ids.is_empty() {
@@ -163,7 +163,7 @@ impl<'a> Matcher<'a> {
     }
 
     #[inline]
-    pub(super) fn edit(&mut self, edit: &Edit) {
+    pub fn edit(&mut self, edit: &Edit) {
         if edit.may_add_turn() {
             self.sheet.holding.push(self.id());
         }
@@ -171,7 +171,7 @@ impl<'a> Matcher<'a> {
     }
 
     #[inline]
-    pub(super) fn participant(&self, id: AccountId) -> Option<&Participant> {
+    pub fn participant(&self, id: AccountId) -> Option<&Participant> {
         Some(&self.sheet.participants[self.place_of(id)?])
     }
 
@@ -186,7 +186,7 @@ impl<'a> Matcher<'a> {
 
     /// The place on the sheet of an account, which is added if it has none.
     #[inline]
-    pub(super) fn join(&mut self, id: AccountId) -> usize {
+    pub fn join(&mut self, id: AccountId) -> usize {
         self.place_of(id).unwrap_or_else(|| self.add_participant(id))
     }
 
@@ -201,28 +201,28 @@ impl<'a> Matcher<'a> {
     }
 
     #[inline]
-    pub(super) fn participant_mut(&mut self, id: AccountId) -> &mut Participant {
+    pub fn participant_mut(&mut self, id: AccountId) -> &mut Participant {
         let place = self.join(id);
         &mut self.sheet.participants[place]
     }
 
     /// An account's order as it now is, unless it is gone.
     #[inline]
-    pub(super) fn order(&self, account: AccountId, id: OrderId) -> Option<Order> {
+    pub fn order(&self, account: AccountId, id: OrderId) -> Option<Order> {
         let order = self.changed_order(account, id);
         let order = order.or_else(|| self.traders.accounts[account].orders().get(id));
         order.copied().filter(|it| it.terms.size.0 > 0)
     }
 
     #[inline]
-    pub(super) fn changed_order(&self, account: AccountId, id: OrderId) -> Option<&Order> {
+    pub fn changed_order(&self, account: AccountId, id: OrderId) -> Option<&Order> {
         let orders = &self.participant(account)?.orders;
         Some(&orders[find_order(orders, &self.sheet.by_order, id)?])
     }
 
     /// Notes that an account's order, which was `old` if it had it, is now `new`. The book is not told.
     #[inline]
-    pub(super) fn put_order(&mut self, account: AccountId, old: Option<&Order>, new: Order) {
+    pub fn put_order(&mut self, account: AccountId, old: Option<&Order>, new: Order) {
         if new.terms.size.0 == 0 && self.traders.accounts[account].keeps_more_of(&new) {
             self.sheet.sequels.push((account, Sequel::Left(new.ticket())));
         }
@@ -242,7 +242,7 @@ impl<'a> Matcher<'a> {
 
     /// The makers that an account's next order may meet. Unless it is alone, it may need more.
     #[inline]
-    pub(super) fn budget_for(&self, id: AccountId) -> Budget {
+    pub fn budget_for(&self, id: AccountId) -> Budget {
         match &self.company {
             Company::Alone(allowance) => allowance.budget_for(id),
             Company::Shared { allowance, quota, .. } => {
@@ -252,7 +252,7 @@ impl<'a> Matcher<'a> {
     }
 
     #[inline]
-    pub(super) fn charge(&mut self, id: AccountId, budget: Budget) {
+    pub fn charge(&mut self, id: AccountId, budget: Budget) {
         match &mut self.company {
             Company::Alone(allowance) => allowance.charge_account(id, &budget),
             Company::Shared { .. } if budget.spent() <= 1 => {

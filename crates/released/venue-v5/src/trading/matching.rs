@@ -17,7 +17,7 @@ use crate::state::orders::Order;
 const OWN_ORDERS_PASSED_MAX: usize = 64;
 
 /// An incoming order. Without an `order`, it is the venue's own and closes a position.
-pub(crate) struct Taker {
+pub struct Taker {
     pub id: AccountId,
     pub order: Option<OrderIds>,
     pub kind: FillKind,
@@ -28,7 +28,7 @@ pub(crate) struct Taker {
 }
 
 #[derive(Default)]
-pub(crate) struct Taken {
+pub struct Taken {
     pub filled: Size,
     pub notional: Usd,
     /// Why it stopped, if the book still had more within its limit.
@@ -36,7 +36,7 @@ pub(crate) struct Taken {
 }
 
 /// What a resting order can do.
-pub(super) struct Offer {
+pub struct Offer {
     pub deal: Deal,
     /// Whether it may fill only because that reduces its owner's position.
     pub only_reduces: bool,
@@ -44,7 +44,7 @@ pub(super) struct Offer {
 }
 
 /// What an order's owner is told when `refusal` takes the order away.
-pub(super) fn change_for(refusal: &Refusal) -> OrderChange {
+pub fn change_for(refusal: &Refusal) -> OrderChange {
     match refusal {
         Refusal::MarginShort { .. } | Refusal::InLiquidation => OrderChange::MarginShort,
         Refusal::LinkStale { .. } => OrderChange::LinkStale,
@@ -60,7 +60,7 @@ pub(super) fn change_for(refusal: &Refusal) -> OrderChange {
 
 impl Matcher<'_> {
     /// Adds what `taker` can fill to `taken`, and so goes on from where it was contested.
-    pub(crate) fn take(
+    pub fn take(
         &mut self,
         taker: &Taker,
         taken: &mut Taken,
@@ -69,7 +69,7 @@ impl Matcher<'_> {
         self.take_past(taker, &mut OwnOrders::default(), taken, budget)
     }
 
-    pub(super) fn take_past(
+    pub fn take_past(
         &mut self,
         taker: &Taker,
         own: &mut OwnOrders,
@@ -147,7 +147,7 @@ impl Matcher<'_> {
     }
 
     /// Cancels a resting order that could not fill, unless it is spared.
-    pub(super) fn remove_maker(
+    pub fn remove_maker(
         &mut self,
         maker: &Maker,
         order: &Order,
@@ -160,7 +160,7 @@ impl Matcher<'_> {
     }
 
     /// Whether any resting order may be spared now.
-    pub(super) fn spares_makers(&self) -> bool {
+    pub fn spares_makers(&self) -> bool {
         !self.shared.permits().cancel_any_maker
             || self.shared.awaited_prices.any()
             || self.treasury.fund.survey.is_blind()
@@ -168,7 +168,7 @@ impl Matcher<'_> {
 
     /// An order is spared if it may lack only what the venue is about to learn: an awaited link or
     /// price, a link that has just gone stale, or the debts that a survey has yet to count.
-    pub(super) fn require_not_spared(
+    pub fn require_not_spared(
         &self,
         owner: AccountId,
         change: OrderChange,
@@ -198,7 +198,7 @@ impl Matcher<'_> {
     }
 
     /// The deal that a resting `order` can do for up to `wanted`, or why it must be cancelled.
-    pub(super) fn offer(
+    pub fn offer(
         &mut self,
         taker: &Taker,
         wanted: Size,
@@ -253,7 +253,7 @@ impl Matcher<'_> {
     }
 
     /// Returns whether the taker's side of `deal` is contested.
-    pub(super) fn check_taker(&mut self, deal: &Deal) -> Result<bool, Refusal> {
+    pub fn check_taker(&mut self, deal: &Deal) -> Result<bool, Refusal> {
         if deal.taker.order.is_none() {
             return Ok(false);
         }

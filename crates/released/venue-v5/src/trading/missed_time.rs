@@ -18,28 +18,28 @@ const CORRECTION_MIN: Span = Span::seconds(1);
 /// So many switches that have been set again, or have run out, may leave the list in one block.
 const FORGOTTEN_PER_BLOCK: usize = 64;
 
-type Switch = (Stamp, AccountId, Option<GroupId>);
+pub type Switch = (Stamp, AccountId, Option<GroupId>);
 
 /// It is kept for as long as reporters may change the outage's length, or time may be given back.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SwitchesInOutage {
+pub struct SwitchesInOutage {
     /// The switches of accounts and groups, with their times as the outage ended.
-    switches: Sorted<Switch>,
-    taken_off: Span,
-    jump: Option<Jump>,
+    pub switches: Sorted<Switch>,
+    pub taken_off: Span,
+    pub jump: Option<Jump>,
 }
 
 /// A jump in the stamps, until a majority of the reporters has been heard again.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Jump {
-    taken_off_before: Span,
-    leads_before: Sorted<Key, i128>,
+pub struct Jump {
+    pub taken_off_before: Span,
+    pub leads_before: Sorted<Key, i128>,
     /// The least that the stamps have gained on each reporter's clock.
-    gains: Sorted<Key, Span>,
+    pub gains: Sorted<Key, Span>,
 }
 
 impl Traders {
-    pub(crate) fn note_switches_in_outage(&mut self, shared: &Shared, now: Stamp) {
+    pub fn note_switches_in_outage(&mut self, shared: &Shared, now: Stamp) {
         self.end_jump(shared, now, Span(0));
         let of_accounts = self.queues.switches.iter().map(|(at, id)| (at, id, None));
         let switches = of_accounts.chain(self.queues.alarms.of_groups()).map(|it| (it, ()));
@@ -48,7 +48,7 @@ impl Traders {
     }
 
     /// Follows a rise in the time that the stamps `missed` in the last outage.
-    pub(crate) fn shorten_switches(&mut self, shared: &Shared, now: Stamp, missed: Span) {
+    pub fn shorten_switches(&mut self, shared: &Shared, now: Stamp, missed: Span) {
         match &self.queues.switches_in_outage {
             // The outage was under version 4.
             None => self.run_out_switches_until(shared, now.after(missed)),
@@ -58,7 +58,7 @@ impl Traders {
     }
 
     /// Gives time back for a jump in the stamps that no report outlives, so that nothing fills until it is judged.
-    pub(crate) fn begin_jump(&mut self, shared: &Shared, length: Span, clocks: &Clocks) {
+    pub fn begin_jump(&mut self, shared: &Shared, length: Span, clocks: &Clocks) {
         let outage = self.queues.switches_in_outage.as_mut();
         let Some(outage) = outage.filter(|it| it.taken_off > Span(0)) else { return };
         let taken_off = outage.taken_off;
@@ -72,7 +72,7 @@ impl Traders {
     }
 
     /// Once a majority is heard, only time that an honest reporter shows the stamps to have gained stays given back.
-    pub(crate) fn judge_jump(&mut self, shared: &Shared, now: Stamp, reporter: Key, lead: Lead) {
+    pub fn judge_jump(&mut self, shared: &Shared, now: Stamp, reporter: Key, lead: Lead) {
         let Some(SwitchesInOutage { jump: Some(jump), .. }) = &mut self.queues.switches_in_outage
         else {
             return;
@@ -96,7 +96,7 @@ impl Traders {
     }
 
     /// For each block once the outage's length is final.
-    pub(crate) fn forget_switches_in_outage(&mut self) {
+    pub fn forget_switches_in_outage(&mut self) {
         let outage = self.queues.switches_in_outage.take();
         let Some(mut outage) = outage.filter(|it| it.taken_off > Span(0) || it.jump.is_some())
         else {

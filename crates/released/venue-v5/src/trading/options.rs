@@ -21,7 +21,7 @@ use crate::state::order_options::{Attachment, Options, Tags};
 use crate::state::orders::{Order, Ticket};
 
 /// Something that has happened to an account that has options.
-pub(super) enum Sequel {
+pub enum Sequel {
     EntryFilled(EntryFill),
     LegFilled(LegFill),
     /// The position that orders on this side would reduce has closed or flipped.
@@ -33,7 +33,7 @@ pub(super) enum Sequel {
 }
 
 impl Admission<'_, '_> {
-    pub(super) fn place_with(
+    pub fn place_with(
         &mut self,
         signer: &Key,
         mut order: NewOrder,
@@ -82,21 +82,21 @@ impl Admission<'_, '_> {
 impl Account {
     /// Why an order that is not void can no longer fill. It stays open until it is removed.
     #[inline]
-    pub(super) fn why_ended(&self, order: &Order, now: Stamp) -> Option<OrderChange> {
+    pub fn why_ended(&self, order: &Order, now: Stamp) -> Option<OrderChange> {
         self.options.as_ref()?.why_ended(order, now)
     }
 
     /// Whether it has anything to [forget](AccountMut::detach) once an order is gone.
     #[inline]
-    pub(super) fn keeps_more_of(&self, order: &Order) -> bool {
+    pub fn keeps_more_of(&self, order: &Order) -> bool {
         order.tags.any() || self.options.as_ref().is_some_and(|it| it.of_agents.contains(order.id))
     }
 
-    pub(super) fn attachment(&self, id: OrderId) -> Option<&Attachment> {
+    pub fn attachment(&self, id: OrderId) -> Option<&Attachment> {
         self.options.as_ref()?.attached.get(&id)
     }
 
-    pub(crate) fn options_view(&self, order: &Order) -> Option<OpenOptions> {
+    pub fn options_view(&self, order: &Order) -> Option<OpenOptions> {
         order.tags.any().then(|| {
             let Attachment { options, entry, .. } =
                 self.attachment(order.id).copied().unwrap_or_default();
@@ -108,7 +108,7 @@ impl Account {
 
 impl Traders {
     /// It leaves out a switch that has fired, and a group that has nothing else.
-    pub(crate) fn groups_view(&self, id: AccountId, now: Stamp) -> Vec<OrderGroup> {
+    pub fn groups_view(&self, id: AccountId, now: Stamp) -> Vec<OrderGroup> {
         let groups = self.accounts[id].groups().iter().filter_map(|it| {
             let cancel_at = it.cancel_at.filter(|at| self.queues.alarms.is_armed(id, it.id, *at));
             let (protection, frozen) = (it.protection, now < it.frozen_until);
@@ -120,19 +120,19 @@ impl Traders {
 }
 
 impl AccountMut<'_> {
-    pub(super) fn options(&mut self) -> &mut Options {
+    pub fn options(&mut self) -> &mut Options {
         self.account.options.get_or_insert_default()
     }
 
     /// Must follow whatever may leave a group idle, or the account without options.
-    pub(super) fn drop_unused_options(&mut self) {
+    pub fn drop_unused_options(&mut self) {
         self.account.options.take_if(|options| {
             options.groups.retain(|group| !group.is_idle());
             options.is_empty()
         });
     }
 
-    pub(super) fn attach(&mut self, id: OrderId, order: &NewOrder, attachment: Attachment) {
+    pub fn attach(&mut self, id: OrderId, order: &NewOrder, attachment: Attachment) {
         let options = self.options();
         options.attached.insert(id, attachment);
         options.reserved_legs += attachment.legs();
@@ -149,7 +149,7 @@ impl AccountMut<'_> {
     }
 
     /// Forgets the options of an order that is gone, unless that has been done.
-    pub(super) fn detach(&mut self, &Ticket { id, ref order, tags, .. }: &Ticket) {
+    pub fn detach(&mut self, &Ticket { id, ref order, tags, .. }: &Ticket) {
         let Some(options) = &mut self.account.options else { return };
         options.of_agents.forget(id);
         tags.group.inspect(|group| options.group_mut(*group).leave(id));
@@ -173,7 +173,7 @@ impl AccountMut<'_> {
 impl Exchange<'_> {
     /// Acts on the sequels of the passes so far. No order may be on its way to a market.
     #[inline]
-    pub(super) fn follow_up(&mut self, context: &mut Context) {
+    pub fn follow_up(&mut self, context: &mut Context) {
         if !self.scratch.sequels.is_empty() {
             let sequels = std::mem::take(&mut self.scratch.sequels);
             self.follow(context, &sequels);

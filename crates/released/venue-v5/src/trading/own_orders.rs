@@ -12,7 +12,7 @@ use crate::state::depth::{Depth, Maker};
 
 /// Who placed or last changed an order.
 #[derive(Clone, Copy, Default)]
-pub(super) enum Sender {
+pub enum Sender {
     #[default]
     Owner,
     Agent(Key),
@@ -22,15 +22,15 @@ pub(super) enum Sender {
 
 /// The orders of its own account that an incoming order has met. By default they go at once.
 #[derive(Default)]
-pub(super) struct OwnOrders {
-    are_spared: bool,
-    sender: Sender,
-    passed: Vec<Passed>,
+pub struct OwnOrders {
+    pub are_spared: bool,
+    pub sender: Sender,
+    pub passed: Vec<Passed>,
 }
 
-struct Passed {
-    maker: Maker,
-    stays: bool,
+pub struct Passed {
+    pub maker: Maker,
+    pub stays: bool,
 }
 
 impl OwnOrders {
@@ -66,7 +66,7 @@ impl OwnOrders {
 }
 
 impl Matcher<'_> {
-    pub(super) fn sender_of_held(&self, account: AccountId, order: OrderId) -> Sender {
+    pub fn sender_of_held(&self, account: AccountId, order: OrderId) -> Sender {
         let account = &self.traders.accounts[account];
         match account.options.as_ref().and_then(|it| it.of_agents.agent_of(order)) {
             _ if !self.shared.has(Change::AgentsSpareRelatives) => Sender::Owner,
@@ -79,7 +79,7 @@ impl Matcher<'_> {
     }
 
     /// Passes over an order that would be cancelled for `change`, if it is one to spare.
-    pub(super) fn pass_own(
+    pub fn pass_own(
         &self,
         own: &mut OwnOrders,
         taker: AccountId,
@@ -103,7 +103,7 @@ impl Matcher<'_> {
 
     /// Must be called before an order fills or rests.
     #[inline]
-    pub(super) fn cancel_own_orders(&mut self, own: &mut OwnOrders) {
+    pub fn cancel_own_orders(&mut self, own: &mut OwnOrders) {
         own.are_spared = false;
         for Passed { maker, .. } in own.passed.extract_if(.., |it| !it.stays) {
             self.cancel_order(maker.order.account, &self.order_of(&maker), OrderChange::SelfTrade);

@@ -7,7 +7,7 @@ use crate::state::account::{Account, AccountId};
 use crate::state::orders::Order;
 use crate::state::stake::Stake;
 
-pub(super) struct Participant {
+pub struct Participant {
     pub id: AccountId,
     pub stake: Stake,
     /// Its cash as the pass began, and with this market's changes.

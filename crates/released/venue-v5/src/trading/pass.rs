@@ -25,7 +25,7 @@ const WARM_GAP: usize = 2;
 const STEPS_PER_MICROSECOND: usize = 2;
 
 /// A piece of work for one market. One that is contested is run again, so it must keep its progress.
-pub(crate) trait Job: Send {
+pub trait Job: Send {
     /// How many pointers [`warm`](Self::warm) follows, one after another.
     const WARM_STAGES: usize = 0;
 
@@ -48,7 +48,7 @@ pub(crate) trait Job: Send {
 
 /// Where a job goes, and its turn there, which no other job of the pass has.
 #[derive(Clone, Copy)]
-pub(super) struct Route {
+pub struct Route {
     pub market: MarketId,
     /// None are left once it is done.
     pub steps: u8,
@@ -57,19 +57,19 @@ pub(super) struct Route {
     pub turn: u32,
 }
 
-type Routed<'a, J> = (Route, &'a mut J);
+pub type Routed<'a, J> = (Route, &'a mut J);
 /// A range of markets, and their jobs.
-type Shard<'a, J> = (Range<usize>, Vec<Routed<'a, J>>);
+pub type Shard<'a, J> = (Range<usize>, Vec<Routed<'a, J>>);
 
 /// What every market of a pass reads.
-struct Pass<'a> {
-    shared: &'a Shared,
-    treasury: &'a Treasury,
-    traders: &'a Traders,
-    allowance: &'a Allowance,
-    grants: &'a [Grant],
-    markets: usize,
-    steps: usize,
+pub struct Pass<'a> {
+    pub shared: &'a Shared,
+    pub treasury: &'a Treasury,
+    pub traders: &'a Traders,
+    pub allowance: &'a Allowance,
+    pub grants: &'a [Grant],
+    pub markets: usize,
+    pub steps: usize,
 }
 
 fn steps_of<J>(jobs: &[Routed<J>]) -> usize {
@@ -86,7 +86,7 @@ fn is_same_market<J>(one: &Routed<J>, next: &Routed<J>) -> bool {
 
 impl Exchange<'_> {
     /// Does each of `jobs` in its market, and settles. Those of one market keep their order.
-    pub(crate) fn match_markets<J: Job>(
+    pub fn match_markets<J: Job>(
         &mut self,
         context: &mut Context,
         jobs: &mut [J],
@@ -99,7 +99,7 @@ impl Exchange<'_> {
     }
 
     /// Does `work` in one market, which is alone, and settles.
-    pub(crate) fn in_market<T>(
+    pub fn in_market<T>(
         &mut self,
         context: &mut Context,
         market: MarketId,
@@ -128,7 +128,7 @@ impl Exchange<'_> {
 
     /// Traders' orders come with their accounts' `grants`, in order of account. Those accounts are
     /// reviewed as they settle, while their rows are at hand.
-    pub(super) fn run_pass<J: Job>(
+    pub fn run_pass<J: Job>(
         &mut self,
         context: &mut Context,
         mut jobs: Vec<Routed<J>>,

@@ -16,7 +16,7 @@ use crate::state::account::AccountId;
 use crate::state::order_options::Tally;
 
 /// The fills of protected groups in a pass, and whether each group has tripped.
-pub(super) type Tallies = std::collections::BTreeMap<(MarketId, AccountId, GroupId), (Tally, bool)>;
+pub type Tallies = std::collections::BTreeMap<(MarketId, AccountId, GroupId), (Tally, bool)>;
 
 fn check_protection(
     &Protection { window, gross_max, net_max, freeze }: &Protection,
@@ -34,7 +34,7 @@ fn check_protection(
 }
 
 impl Admission<'_, '_> {
-    pub(super) fn protect_group(
+    pub fn protect_group(
         &mut self,
         group: GroupId,
         protection: Option<Protection>,
@@ -49,7 +49,7 @@ impl Admission<'_, '_> {
 impl Matcher<'_> {
     /// Whether a fill in this market and pass has tripped the group's protection.
     #[inline]
-    pub(super) fn has_tripped(&self, id: AccountId, group: Option<GroupId>) -> bool {
+    pub fn has_tripped(&self, id: AccountId, group: Option<GroupId>) -> bool {
         group.is_some_and(|group| {
             self.sheet.tallies.get(&(self.id(), id, group)).is_some_and(|(_, tripped)| *tripped)
         })
@@ -57,7 +57,7 @@ impl Matcher<'_> {
 
     /// Refuses an order whose group has tripped since it was admitted.
     #[inline]
-    pub(super) fn require_unfrozen(
+    pub fn require_unfrozen(
         &self,
         id: AccountId,
         group: Option<GroupId>,
@@ -74,7 +74,7 @@ impl Matcher<'_> {
 
     /// Refuses a taker whose group has tripped, and returns whether another market could yet trip it.
     #[inline]
-    pub(super) fn check_takers_group(&self, deal: &Deal) -> Result<bool, Refusal> {
+    pub fn check_takers_group(&self, deal: &Deal) -> Result<bool, Refusal> {
         let mut groups = self.traders.accounts[deal.taker.id].groups().iter();
         if let Some((order, _)) = deal.taker.order
             && let Some(group) = groups.find(|it| it.protection.is_some() && it.contains(order))
@@ -96,7 +96,7 @@ impl Matcher<'_> {
     }
 
     /// Whether `deal` could trip its maker's group together with other markets' fills.
-    pub(super) fn may_trip_with_others(&self, deal: &Deal, group: GroupId) -> bool {
+    pub fn may_trip_with_others(&self, deal: &Deal, group: GroupId) -> bool {
         let Company::Shared { markets, .. } = self.company else { return false };
         let count = markets.min(self.traders.accounts[deal.maker.id].quote_count()) as i128;
         count > 1
@@ -108,14 +108,14 @@ impl Matcher<'_> {
     }
 
     /// Adds `deal` to the tally of its maker's group, and returns whether that trips the group.
-    pub(super) fn tally_fill(&mut self, deal: &Deal, group: GroupId) -> bool {
+    pub fn tally_fill(&mut self, deal: &Deal, group: GroupId) -> bool {
         let Some((limits, before, here)) = self.tally_with(deal, group) else { return false };
         let trips = before.plus(here).reaches(&limits);
         self.sheet.tallies.insert((deal.market, deal.maker.id, group), (here, trips));
         trips
     }
 
-    pub(super) fn count_fill(&mut self, deal: &Deal, group: GroupId) {
+    pub fn count_fill(&mut self, deal: &Deal, group: GroupId) {
         if self.tally_fill(deal, group) {
             let (account, change) =
                 (self.traders.accounts[deal.maker.id].key, OrderChange::Protection);
@@ -126,7 +126,7 @@ impl Matcher<'_> {
 
 impl AccountMut<'_> {
     /// Also ends any freeze, and begins the count afresh.
-    pub(super) fn protect_group(
+    pub fn protect_group(
         &mut self,
         context: &mut Context,
         group: GroupId,
@@ -140,7 +140,7 @@ impl AccountMut<'_> {
     }
 
     /// Takes over what one market has counted.
-    pub(super) fn add_to_tally(&mut self, group: GroupId, fills: Tally, has_tripped: bool) {
+    pub fn add_to_tally(&mut self, group: GroupId, fills: Tally, has_tripped: bool) {
         let now = self.shared.now;
         let group = self.options().group_mut(group);
         let limits = group.protection.expect("only a protected group's fills are counted");

@@ -10,12 +10,12 @@ use super::admission::{Admission, NotNow};
 use super::form::can_rest;
 use crate::state::listings::is_within;
 
-pub(super) type Markets = SmallVec<[MarketId; 8]>;
+pub type Markets = SmallVec<[MarketId; 8]>;
 
 impl Admission<'_, '_> {
     /// The markets in which a command both removes and adds quotes. It waits whole if an earlier
     /// command could otherwise make it stop between the two.
-    pub(super) fn markets_replaced_by(&self, command: &[Instruction]) -> Result<Markets, NotNow> {
+    pub fn markets_replaced_by(&self, command: &[Instruction]) -> Result<Markets, NotNow> {
         let (mut removed, mut quoted, mut may_stop) = (Markets::new(), Markets::new(), false);
         if command.len() < 2 || command.iter().all(|it| matches!(it, Instruction::Cancel { .. })) {
             return Ok(removed);
@@ -73,7 +73,7 @@ impl Admission<'_, '_> {
     /// Whether an order of the current command may run ahead of its turn. It must make no difference to
     /// those that its account has sent before it.
     #[inline]
-    pub(super) fn may_go_early(&self, order: &NewOrder, limit: Price) -> bool {
+    pub fn may_go_early(&self, order: &NewOrder, limit: Price) -> bool {
         self.replacing.contains(&order.market) && can_rest(order) && {
             let mut earlier = self.in_flight.sent.iter().filter(|it| it.market == order.market);
             earlier.all(|it| match it.price {

@@ -28,14 +28,14 @@ const TAKER_STEPS: u8 = 5;
 /// The turn of the block's first instruction. Edits have the turns before it.
 const FIRST_ORDER: u32 = 1 << 31;
 
-pub(super) enum Request {
+pub enum Request {
     Edit(MarketId, Edit),
     Incoming(Incoming),
 }
 
 /// A change that cannot fail or trade. A market makes these before it meets any order, since the
 /// margin that they free may have been spent.
-pub(super) enum Edit {
+pub enum Edit {
     Shrink {
         maker: Maker,
         by: Size,
@@ -47,7 +47,7 @@ pub(super) enum Edit {
 }
 
 /// An order that has passed its account's checks.
-pub(super) struct Incoming {
+pub struct Incoming {
     pub account: AccountId,
     /// So that an order can rest without its account being read.
     pub key: Key,
@@ -70,13 +70,13 @@ pub(super) struct Incoming {
 
 /// Which instruction of which command.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Source {
+pub struct Source {
     pub command: u32,
     pub instruction: u32,
 }
 
 /// An instruction's result, unless it is only that its order rests, and the makers that it met.
-pub(super) struct Reply {
+pub struct Reply {
     pub source: Source,
     pub result: InstructionResult,
     pub steps: u32,
@@ -85,7 +85,7 @@ pub(super) struct Reply {
 /// Requests in the order in which they were made. Their routes are kept apart, so that sorting
 /// them reads little.
 #[derive(Default)]
-pub(super) struct Requests {
+pub struct Requests {
     pub list: Vec<Request>,
     pub routes: Vec<Route>,
     /// The place in the block of the instruction that is making them.
@@ -212,7 +212,7 @@ impl Edit {
 impl AccountMut<'_> {
     /// Leaves an order with `size`, and returns it. The caller announces it.
     #[inline]
-    pub(super) fn shrink_order(
+    pub fn shrink_order(
         &mut self,
         requests: &mut Requests,
         slot: Slot,
@@ -237,7 +237,7 @@ impl AccountMut<'_> {
     }
 
     #[inline]
-    pub(super) fn cancel_order(
+    pub fn cancel_order(
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
@@ -254,7 +254,7 @@ impl AccountMut<'_> {
 
 impl Exchange<'_> {
     /// Lets `work` remove or hold an account's orders outside a round.
-    pub(super) fn edit_orders<T>(
+    pub fn edit_orders<T>(
         &mut self,
         context: &mut Context,
         id: AccountId,

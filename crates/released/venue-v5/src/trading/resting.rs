@@ -12,7 +12,7 @@ use crate::state::stops::Held;
 
 impl Matcher<'_> {
     /// Puts an order on the book, or holds it if it has a trigger. The caller announces it.
-    pub(super) fn open_order(&mut self, id: AccountId, ticket: Ticket) {
+    pub fn open_order(&mut self, id: AccountId, ticket: Ticket) {
         let NewOrder { trigger, reduce_only, .. } = ticket.order;
         let stays_fired = ticket.fired && (trigger.is_some() || reduce_only);
         let retry_at = stays_fired.then(|| self.book.stops.retry_time(id, self.shared.now));
@@ -23,7 +23,7 @@ impl Matcher<'_> {
 
     /// The same for an order that its owner has recorded already.
     #[inline]
-    pub(super) fn list_order(&mut self, id: AccountId, order: &Order) {
+    pub fn list_order(&mut self, id: AccountId, order: &Order) {
         match Maker::of(id, order) {
             Some(maker @ Maker { side, price, .. }) => {
                 let size = self.book.depth.add(&maker);
@@ -36,7 +36,7 @@ impl Matcher<'_> {
 
     /// Puts `new`, which is no larger, in place of `old`. The caller announces it.
     #[inline]
-    pub(super) fn shrink_order(&mut self, id: AccountId, old: &Order, new: Order) {
+    pub fn shrink_order(&mut self, id: AccountId, old: &Order, new: Order) {
         Edit::for_shrinking(id, old, new.terms.size).inspect(|edit| self.edit(edit));
         self.put_order(id, Some(old), new);
         // Only its turn can tell whether that was the account's last entry.
@@ -49,12 +49,12 @@ impl Matcher<'_> {
     }
 
     /// Removes an order. The caller announces it.
-    pub(super) fn close_order(&mut self, id: AccountId, order: &Order) {
+    pub fn close_order(&mut self, id: AccountId, order: &Order) {
         self.shrink_order(id, order, order.with_size(Size::ZERO));
     }
 
     #[inline]
-    pub(super) fn announce_order(&mut self, id: AccountId, order: OpenOrder, change: OrderChange) {
+    pub fn announce_order(&mut self, id: AccountId, order: OpenOrder, change: OrderChange) {
         push_with(&mut self.sheet.events, || Event::Order {
             account: self.traders.accounts[id].key,
             order,
@@ -62,13 +62,13 @@ impl Matcher<'_> {
         });
     }
 
-    pub(super) fn cancel_order(&mut self, id: AccountId, order: &Order, change: OrderChange) {
+    pub fn cancel_order(&mut self, id: AccountId, order: &Order, change: OrderChange) {
         self.close_order(id, order);
         self.announce_order(id, order.with_size(Size::ZERO).view(), change);
     }
 
     /// Cancels an order that is resting or held here, and returns whether there was any.
-    pub(crate) fn cancel_any_order(&mut self, change: OrderChange) -> bool {
+    pub fn cancel_any_order(&mut self, change: OrderChange) -> bool {
         let Some((account, id)) = self.book.any_order() else { return false };
         self.cancel_order(account, &self.order(account, id).expect("its owner has it"), change);
         true
@@ -76,7 +76,7 @@ impl Matcher<'_> {
 
     /// All that is known of an order on the book.
     #[inline]
-    pub(super) fn order_of(&self, maker: &Maker) -> Order {
+    pub fn order_of(&self, maker: &Maker) -> Order {
         self.order(maker.order.account, maker.order.id).expect("its owner has it")
     }
 }

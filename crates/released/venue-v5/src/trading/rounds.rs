@@ -22,7 +22,7 @@ use crate::warm::{SENDER_STAGES, ahead};
 const KEYS_AHEAD: usize = 12;
 
 /// A command, and what has come of it so far.
-pub(crate) struct Pending<'a> {
+pub struct Pending<'a> {
     pub signer: &'a Key,
     pub action: &'a Action,
     pub outcome: Option<Outcome>,
@@ -50,7 +50,7 @@ impl<'a> Pending<'a> {
 
 impl Venue {
     /// Gives an outcome to each of the traders' `commands` that has none.
-    pub(crate) fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
+    pub fn run_in_rounds(&mut self, context: &mut Context, commands: &mut [Pending]) {
         self.exchange().follow_up(context);
         let (mut queued, places) = self.queue(context, commands);
         let has_others = queued.iter().any(|it| !matches!(it.action, Action::Trade { .. }));

@@ -10,16 +10,16 @@ use super::options::Sequel;
 use crate::state::account::AccountId;
 
 /// A list that has grown beyond this many entries is given back. An ordinary block has far fewer.
-pub(super) const KEPT_MAX: usize = 1 << 12;
+pub const KEPT_MAX: usize = 1 << 12;
 
 /// Nothing that it holds is read in a later block, so it is no part of the state, and a clone starts with nothing.
 #[derive(Default)]
-pub(crate) struct Scratch {
+pub struct Scratch {
     /// The last is for a pass's first shard, so each shard tends to get the one that it had before.
-    pub(super) sheets: Vec<Sheet>,
-    pub(super) admitted: Mutex<Vec<Admitted>>,
+    pub sheets: Vec<Sheet>,
+    pub admitted: Mutex<Vec<Admitted>>,
     /// Those that have yet to be followed up.
-    pub(super) sequels: Vec<(AccountId, Sequel)>,
+    pub sequels: Vec<(AccountId, Sequel)>,
 }
 
 impl Clone for Scratch {
@@ -29,17 +29,17 @@ impl Clone for Scratch {
 }
 
 impl Scratch {
-    pub(super) fn sheet_for(&mut self, markets: Range<usize>) -> Sheet {
+    pub fn sheet_for(&mut self, markets: Range<usize>) -> Sheet {
         let mut sheet = self.sheets.pop().unwrap_or_default();
         sheet.markets = markets;
         sheet
     }
 
-    pub(super) fn take_admitted(&self) -> Admitted {
+    pub fn take_admitted(&self) -> Admitted {
         self.admitted.lock().ok().and_then(|mut all| all.pop()).unwrap_or_default()
     }
 
-    pub(super) fn keep_admitted(&mut self, mut shards: Vec<Admitted>) {
+    pub fn keep_admitted(&mut self, mut shards: Vec<Admitted>) {
         shards.iter_mut().for_each(|shard| self.sequels.append(&mut shard.sequels));
         let kept = self.admitted.get_mut().expect("a panic stops the process");
         kept.extend(shards.into_iter().map(Admitted::emptied));

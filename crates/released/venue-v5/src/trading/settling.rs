@@ -17,27 +17,27 @@ use crate::state::book::Book;
 use crate::state::orders::Purpose;
 use crate::warm::ahead;
 
-struct Settlement<'a> {
-    account: AccountId,
-    sheet: u32,
-    participant: &'a Participant,
+pub struct Settlement<'a> {
+    pub account: AccountId,
+    pub sheet: u32,
+    pub participant: &'a Participant,
 }
 
 /// The cash from earlier markets that one of a sheet's events leaves out.
-struct Correction {
-    sheet: u32,
-    event: u32,
-    cash: Usd,
+pub struct Correction {
+    pub sheet: u32,
+    pub event: u32,
+    pub cash: Usd,
 }
 
 /// A sheet's events, and the places of the trades among them.
-type Tape = (Vec<Event>, Vec<u32>);
+pub type Tape = (Vec<Event>, Vec<u32>);
 
 /// What settling has found.
 #[derive(Default)]
-struct Settled {
-    corrections: Vec<Correction>,
-    added_orders: i64,
+pub struct Settled {
+    pub corrections: Vec<Correction>,
+    pub added_orders: i64,
 }
 
 impl ForAccount for Settlement<'_> {
@@ -49,7 +49,7 @@ impl ForAccount for Settlement<'_> {
 impl Exchange<'_> {
     /// Ends a pass. The first of its `sheets` has the block's earlier events. An account that has changed
     /// is left touched, unless `reviews` are due.
-    pub(super) fn settle(&mut self, context: &mut Context, mut sheets: Vec<Sheet>, reviews: bool) {
+    pub fn settle(&mut self, context: &mut Context, mut sheets: Vec<Sheet>, reviews: bool) {
         sheets.iter_mut().for_each(|sheet| self.scratch.sequels.append(&mut sheet.sequels));
         let mut tapes = Vec::from_iter(
             sheets.iter_mut().map(|it| (take(&mut it.events), take(&mut it.trades))),

@@ -20,10 +20,10 @@ use crate::state::collections::Sorted;
 use crate::{SWITCH_DELAY_MAX, SWITCH_DELAY_MIN};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Switches(Sorted<(Stamp, AccountId)>);
+pub struct Switches(pub Sorted<(Stamp, AccountId)>);
 
 impl Switches {
-    pub(super) fn iter(&self) -> impl Iterator<Item = (Stamp, AccountId)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Stamp, AccountId)> {
         self.0.keys().copied()
     }
 
@@ -39,14 +39,14 @@ impl Switches {
 
 impl Shared {
     /// Until when a switch that ran out `at` that time refuses orders, if it still does.
-    pub(super) fn refuses_until(&self, at: Stamp) -> Option<Stamp> {
+    pub fn refuses_until(&self, at: Stamp) -> Option<Stamp> {
         let until = at.after(DEADLINE_MAX);
         (self.now < until && self.has(Change::CancelsBarEarlierOrders)).then_some(until)
     }
 
     /// Refuses an `order` under a switch that has fired, unless it only closes or protects a position.
     #[inline]
-    pub(super) fn check_switch(&self, at: Option<Stamp>, order: &NewOrder) -> Result<(), Refusal> {
+    pub fn check_switch(&self, at: Option<Stamp>, order: &NewOrder) -> Result<(), Refusal> {
         Refusal::unless(
             at.is_none_or(|at| self.now < at)
                 || order.reduce_only && (order.trigger.is_some() || !can_rest(order)),
@@ -55,7 +55,7 @@ impl Shared {
     }
 }
 
-pub(super) fn check_delay(after: Option<Span>) -> Result<(), Refusal> {
+pub fn check_delay(after: Option<Span>) -> Result<(), Refusal> {
     Refusal::unless(
         after.is_none_or(|after| (SWITCH_DELAY_MIN..=SWITCH_DELAY_MAX).contains(&after)),
         "a dead-man's switch must be from 5 seconds to 366 days ahead; for never, turn it off",
@@ -63,7 +63,7 @@ pub(super) fn check_delay(after: Option<Span>) -> Result<(), Refusal> {
 }
 
 impl Traders {
-    pub(crate) fn set_switch(
+    pub fn set_switch(
         &mut self,
         context: &mut Context,
         shared: &Shared,
@@ -79,7 +79,7 @@ impl Traders {
 
     /// Makes due the switches that may have run out in an outage that only wall clocks measured.
     /// Those are trusted to within half a seizure window, unless the downtime is unknown.
-    pub(crate) fn run_out_switches(&mut self, shared: &Shared, downtime: Downtime) {
+    pub fn run_out_switches(&mut self, shared: &Shared, downtime: Downtime) {
         self.run_out_switches_until(
             shared,
             match downtime {
@@ -89,7 +89,7 @@ impl Traders {
         );
     }
 
-    pub(crate) fn run_out_switches_until(&mut self, shared: &Shared, latest: Stamp) {
+    pub fn run_out_switches_until(&mut self, shared: &Shared, latest: Stamp) {
         self.run_out_group_switches(shared, latest);
         let soon =
             self.queues.switches.0.keys().filter(|(at, _)| shared.now < *at && *at <= latest);
@@ -99,7 +99,7 @@ impl Traders {
         }
     }
 
-    pub(crate) fn fire_switches(
+    pub fn fire_switches(
         &mut self,
         context: &mut Context,
         shared: &Shared,
@@ -116,7 +116,7 @@ impl Traders {
 
 impl AccountMut<'_> {
     /// Makes the account's switch fire `at` a new time, or with `None` disarms it.
-    pub(crate) fn move_switch(&mut self, at: Option<Stamp>) {
+    pub fn move_switch(&mut self, at: Option<Stamp>) {
         self.queue_switch(at, at);
     }
 
@@ -135,7 +135,7 @@ impl AccountMut<'_> {
     }
 
     /// Called before an account acts too, as its switch may be behind many others.
-    pub(super) fn fire_switch_if_due(&mut self, context: &mut Context) {
+    pub fn fire_switch_if_due(&mut self, context: &mut Context) {
         if let Some(at) = self.account.cancel_at.filter(|at| *at <= self.shared.now) {
             let until = self.shared.refuses_until(at);
             self.queue_switch(until.and(Some(at)), until);

@@ -26,21 +26,21 @@ const MOVE_STEPS: usize = 2;
 
 /// Every trailing stop that has yet to fire, with its owner.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Trails {
-    stops: Sorted<Trail, AccountId>,
+pub struct Trails {
+    pub stops: Sorted<Trail, AccountId>,
     /// Whether any may have yet to follow the marks.
-    is_behind: bool,
+    pub is_behind: bool,
     /// The market that is next served first.
-    next: MarketId,
+    pub next: MarketId,
 }
 
 /// On each side of a market, the stop whose best mark is passed first comes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) struct Trail {
-    market: MarketId,
-    side: Side,
-    best: u64,
-    order: OrderId,
+pub struct Trail {
+    pub market: MarketId,
+    pub side: Side,
+    pub best: u64,
+    pub order: OrderId,
 }
 
 /// A number that is higher the better `mark` is for a stop on `side`.
@@ -55,7 +55,7 @@ fn trailed(side: Side, level: Option<Trigger>, mark: Price, trail: Rate) -> Trig
     Trigger::Stop { mark: nearer.unwrap_or(behind) }
 }
 
-pub(super) fn first_trigger(
+pub fn first_trigger(
     order: &NewOrder,
     trail: Rate,
     market: &MarketState,
@@ -92,11 +92,11 @@ impl Trails {
         self.is_behind = !self.stops.is_empty();
     }
 
-    pub(super) fn add(&mut self, trail: Trail, owner: AccountId) {
+    pub fn add(&mut self, trail: Trail, owner: AccountId) {
         self.stops.insert(trail, owner);
     }
 
-    pub(super) fn remove(&mut self, trail: &Trail) {
+    pub fn remove(&mut self, trail: &Trail) {
         self.stops.remove(trail);
     }
 
@@ -116,7 +116,7 @@ impl Trails {
 
 impl Exchange<'_> {
     /// Markets take turns. A stop whose turn comes late follows the mark of that moment.
-    pub(crate) fn move_trailing_stops(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn move_trailing_stops(&mut self, context: &mut Context, budget: &mut Budget) {
         let Trails { is_behind: true, next, .. } = self.traders.queues.trails else { return };
         let mut markets = VecDeque::from_iter(&self.shared.listings.markets);
         markets.rotate_left(next.index());

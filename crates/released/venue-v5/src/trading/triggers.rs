@@ -32,7 +32,7 @@ const TURN_STEPS: usize = 2;
 const OUT_OF_TURN_MAX: u32 = 64;
 
 impl Books {
-    pub(crate) fn has_triggers_due(&self, shared: &Shared) -> bool {
+    pub fn has_triggers_due(&self, shared: &Shared) -> bool {
         shared.listings.markets.iter().any(|market| self.has_turns(market, shared.now))
     }
 
@@ -44,7 +44,7 @@ impl Books {
 
 impl Exchange<'_> {
     /// Markets take turns, and so do the accounts in each.
-    pub(crate) fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn fire_triggers(&mut self, context: &mut Context, budget: &mut Budget) {
         self.follow_up(context);
         let mut markets = VecDeque::new();
         for market in &self.shared.listings.markets {
@@ -70,7 +70,7 @@ impl Exchange<'_> {
     }
 
     /// Fires out of turn what is due in the markets where an account has a position.
-    pub(crate) fn fire_triggers_of(
+    pub fn fire_triggers_of(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -145,7 +145,7 @@ impl Matcher<'_> {
 
     /// Follows a fill that has opened a position, which orders on `side` would reduce.
     #[inline]
-    pub(super) fn begin_exits(&mut self, id: AccountId, side: Side) {
+    pub fn begin_exits(&mut self, id: AccountId, side: Side) {
         if self.traders.accounts[id].has_exits() && self.shared.has(Change::BracketsStayCovered) {
             self.book.stops.note_opening(id, side);
             self.wake_exits(id, &[side]);
@@ -154,7 +154,7 @@ impl Matcher<'_> {
 
     /// Gives an account a turn if it has parked orders on `sides`, and says so.
     #[inline]
-    pub(super) fn wake_exits(&mut self, id: AccountId, sides: &[Side]) -> bool {
+    pub fn wake_exits(&mut self, id: AccountId, sides: &[Side]) -> bool {
         let is_woken = self.traders.accounts[id].has_exits() && self.book.stops.wake(id, sides);
         if is_woken {
             self.sheet.holding.push(self.id());
@@ -283,7 +283,7 @@ impl Matcher<'_> {
 }
 
 /// The worst price for `side` within `slippage` of `level`.
-pub(super) fn slipped(level: Price, side: Side, slippage: Rate) -> Price {
+pub fn slipped(level: Price, side: Side, slippage: Rate) -> Price {
     let room = share_floor(Usd(level.wide()), slippage).0;
     let price = if side == Side::Buy { level.wide() + room } else { level.wide() - room };
     Price(clamp_unsigned(price)).clamp(Price(1), Price::MAX)

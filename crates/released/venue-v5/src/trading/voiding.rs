@@ -21,7 +21,7 @@ use crate::state::set_aside::word_of;
 use crate::state::stake::Quote;
 
 /// How many orders an account has removed in one turn. Its pages are warm after the first.
-pub(super) const REMOVALS_PER_TURN: u32 = 16;
+pub const REMOVALS_PER_TURN: u32 = 16;
 /// The work that goes into setting void orders aside, with each maker that an incoming order removes.
 /// The unit is an order that follows one of the same command, and so is not looked up.
 const SET_ASIDE_WORK: usize = 2_048;
@@ -50,14 +50,14 @@ impl AccountMut<'_> {
     }
 
     /// Voids its orders in every market, and queues them for removal.
-    pub(crate) fn void_all_orders(&mut self, context: &mut Context, change: OrderChange) {
+    pub fn void_all_orders(&mut self, context: &mut Context, change: OrderChange) {
         if self.void(context, None, change) > 0 {
             self.note(|queues, id| queues.voiding.add(id));
         }
     }
 
     /// Voids its orders, and returns how many were open. It removes as many as `budget` allows.
-    pub(super) fn void_orders(
+    pub fn void_orders(
         &mut self,
         context: &mut Context,
         requests: &mut Requests,
@@ -75,7 +75,7 @@ impl AccountMut<'_> {
     /// Removes one void order of an account that is adding an order. So however fast it places and
     /// cancels, it never has more than its limit, open and void together.
     #[inline]
-    pub(super) fn make_room(&mut self, context: &mut Context, requests: &mut Requests) {
+    pub fn make_room(&mut self, context: &mut Context, requests: &mut Requests) {
         self.remove_void(context, requests, &mut Budget::new(1));
     }
 
@@ -104,7 +104,7 @@ impl AccountMut<'_> {
 
 impl Exchange<'_> {
     /// Voids the orders of an account that is being closed, and removes the first few.
-    pub(crate) fn clear_orders(
+    pub fn clear_orders(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -120,7 +120,7 @@ impl Exchange<'_> {
         });
     }
 
-    pub(crate) fn remove_void_orders(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn remove_void_orders(&mut self, context: &mut Context, budget: &mut Budget) {
         while !budget.is_spent()
             && let Some(id) = self.traders.queues.voiding.pop()
         {
@@ -142,7 +142,7 @@ impl Exchange<'_> {
 
 impl Matcher<'_> {
     /// Takes the void orders that followed `maker` out of the book.
-    pub(super) fn set_aside_void_after(&mut self, maker: &Maker) {
+    pub fn set_aside_void_after(&mut self, maker: &Maker) {
         let mut work = 0;
         while work < SET_ASIDE_WORK
             && let Some(first @ Maker { side, price, .. }) = self.book.depth.after(maker)
@@ -190,7 +190,7 @@ impl Matcher<'_> {
 
     /// Why an account's order must not fill, if it is only waiting to be removed.
     #[inline]
-    pub(super) fn why_void(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
+    pub fn why_void(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
         let is_due = self.traders.accounts[id].cancel_at.is_some_and(|at| at <= self.shared.now)
             && !order.purpose().is_protective();
         let why = self.why_voided(id, order).or(is_due.then_some(OrderChange::DeadMansSwitch));

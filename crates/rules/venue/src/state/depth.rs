@@ -70,6 +70,22 @@ impl Depth {
         makers.iter().for_each(|maker| _ = self.add(maker));
     }
 
+    /// Takes over the levels of `all`, which has set nothing aside, without the orders that this has.
+    pub fn adopt_levels(&mut self, all: Self) {
+        if self.set_aside.is_empty() {
+            (self.sides, self.best) = (all.sides, all.best);
+            return;
+        }
+        let mut makers = vec![];
+        for side in [Side::Buy, Side::Sell] {
+            for (key, level) in all.ladder(side).iter() {
+                let price = Price(rank(side, key));
+                makers.extend(level.iter().map(|order| Maker { side, price, order: *order }));
+            }
+        }
+        self.index(makers);
+    }
+
     #[inline]
     pub fn best_price(&self, side: Side) -> Option<Price> {
         self.best[side as usize].map(|it| Price(it.get()))

@@ -22,10 +22,6 @@ pub(crate) struct Reporting {
 }
 
 impl Reporting {
-    pub fn moved_at(moved: Stamp) -> Self {
-        Self { moved, ..Self::default() }
-    }
-
     pub fn follow_term(&mut self, now: &BlockInfo, downtime: Downtime) {
         if downtime != Downtime::Measured {
             self.term_min = now.term;

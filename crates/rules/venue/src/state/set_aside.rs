@@ -22,6 +22,10 @@ fn bit_of(id: OrderId) -> u64 {
 }
 
 impl SetAside {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     #[inline]
     pub fn contains(&self, id: OrderId) -> bool {
         !self.0.is_empty() && self.0.get(&word_of(id)).is_some_and(|bits| bits & bit_of(id) != 0)

@@ -52,7 +52,6 @@ mod sweeps;
 mod threads;
 mod unprevented_losses;
 mod unsure_units;
-mod upgraded_orders;
 mod usual;
 mod work;
 mod write_downs;

@@ -1,7 +1,7 @@
 //! Sub-accounts share a signer and nothing else, except cash that a payout could have taken in full.
 
 use ledger::Rules;
-use tidewater_venue::{TRANSFERS_PER_HOUR, Versioned};
+use tidewater_venue::TRANSFERS_PER_HOUR;
 use wire::Side::{Buy, Sell};
 use wire::*;
 
@@ -203,7 +203,7 @@ fn cash_from_a_seizure_moves_only_once_that_is_confirmed() {
 fn a_parent_has_one_share_of_the_leaders_turns() {
     let mut desk = winner();
     open(&mut desk, sub(2), "250");
-    let venue = Versioned::V4(Box::new(reload(&desk.venue)));
+    let venue = reload(&desk.venue);
     let share = venue.trader(&key('P'), None).unwrap();
     assert_eq!(share.credit, n("108975"));
     assert_eq!([1, 2].map(|it| venue.trader(&key('P'), Some(&sub(it)))), [Some(share); 2]);

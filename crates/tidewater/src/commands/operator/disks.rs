@@ -7,7 +7,7 @@ use host::Host;
 use operations::backup::{self, Demand, Restored, Taken};
 use operations::{files, rehearsal};
 use serde_json::json;
-use venue::Versioned;
+use venues::Versioned;
 use wire::LedgerId;
 
 use super::OwnLedger;

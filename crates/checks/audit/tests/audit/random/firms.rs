@@ -9,7 +9,7 @@ use ledger::{CheckedBlock, Ledger, Rules};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_audit::Coverage;
-use venue::Versioned;
+use venues::Versioned;
 use wire::*;
 
 use super::{Chaos, audit_chaos, audit_disasters, audit_mixed, audit_seeds_of};

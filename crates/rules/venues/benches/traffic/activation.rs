@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use ledger::{Conversion, Progress, Rules};
 use table::{Changes, Part, RowHashes};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::*;
 
 use crate::crowd::{Traffic, key};

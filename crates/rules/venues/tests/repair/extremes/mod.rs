@@ -1,6 +1,6 @@
 //! Random commands, reports and proofs with extreme values, on a venue and two collateral ledgers.
 //!
-//! `VENUE_SEEDS=5000 cargo test -p tidewater-venue extremes` runs more of them.
+//! `VENUE_SEEDS=5000 cargo test -p tidewater-venues extremes` runs more of them.
 
 mod commands;
 mod values;
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use collateral::Collateral;
 use fixtures::{Solo, key, saved};
 use ledger::{Ledger, Rules};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::*;
 
 use self::commands::Parties;

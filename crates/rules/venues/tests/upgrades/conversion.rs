@@ -1,4 +1,4 @@
-//! A venue of version 3 becomes the same venue of version 4, however far its conversion was prepared.
+//! A venue becomes the same venue of the next layout, however far its conversion was prepared.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use table::{Changes, Part, RowHashes};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::*;
 
 const SEEDS: u64 = 40;
@@ -31,13 +31,14 @@ fn key(trader: u8) -> Key {
 }
 
 impl Traffic {
-    fn new(seed: u64) -> (Self, Versioned) {
+    fn new(seed: u64, version: Version) -> (Self, Versioned) {
         let mut deployment = fixtures::deployment(1);
         deployment.venue.settlement_interval = Span::seconds(2);
-        let venue = Versioned::found(&deployment, LedgerId::VENUE);
+        let mut venue = Versioned::found(&deployment, LedgerId::VENUE);
+        venue.convert_to(version);
         let bound = Bound { proven: Height(1), upper: Some(Height(3)), fresh: true };
         let peers = vec![Peer { ledger: HOME, bound, ..Peer::default() }];
-        let context = Context { version: Version::V3, allowance: 200, peers, ..Context::default() };
+        let context = Context { version, allowance: 200, peers, ..Context::default() };
         let random = ChaCha8Rng::seed_from_u64(seed);
         let mut traffic = Self { deployment, random, context, inbox: vec![], commands: vec![] };
         (0..150).for_each(|number| traffic.lock(0, number));
@@ -155,12 +156,21 @@ fn reloaded(venue: &Versioned) -> Versioned {
 }
 
 #[test]
-fn a_prepared_conversion_gives_the_same_state_answers_and_blocks() {
+fn a_prepared_conversion_from_version_3_gives_the_same_state_answers_and_blocks() {
+    check_conversion(Version::V3, Version::V4);
+}
+
+#[test]
+fn a_prepared_conversion_from_version_5_gives_the_same_state_answers_and_blocks() {
+    check_conversion(Version::V5, Version::V6);
+}
+
+fn check_conversion(from: Version, to: Version) {
     let mut rounds_seen = BTreeSet::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
-        let (mut traffic, mut old) = Traffic::new(seed);
-        let (mut conversion, mut rounds) = (old.begin_conversion(Version::V4).unwrap(), 0);
+        let (mut traffic, mut old) = Traffic::new(seed, from);
+        let (mut conversion, mut rounds) = (old.begin_conversion(to).unwrap(), 0);
         let pace = [0.01, 0.1, 0.5, 0.8][seed as usize % 4];
         for _ in 0..traffic.random.random_range(50..200) {
             traffic.block(std::slice::from_mut(&mut old));
@@ -172,12 +182,12 @@ fn a_prepared_conversion_gives_the_same_state_answers_and_blocks() {
             }
         }
         let (before, mut unprepared) = (traffic.views(&old), reloaded(&old));
-        unprepared.convert_to(Version::V4);
+        unprepared.convert_to(to);
         // Loading builds every index afresh, and shares no code with the conversion.
         let mut venues = [reloaded(&unprepared), unprepared, conversion.finish(&mut old)];
         venues.iter().for_each(|venue| assert_eq!(traffic.views(venue), before));
 
-        traffic.context.version = Version::V4;
+        traffic.context.version = to;
         for number in 0..30 {
             let [loaded, unprepared, prepared] = venues.each_mut().map(stored);
             assert!(prepared == unprepared && loaded == unprepared, "before block {number}");

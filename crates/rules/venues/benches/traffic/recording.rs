@@ -6,7 +6,7 @@ use std::time::Duration;
 use certified::{Draft, Forest};
 use ledger::Rules;
 use table::{Batch, RowHashes};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 
 use crate::timings::timed;
 

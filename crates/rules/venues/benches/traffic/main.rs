@@ -1,6 +1,6 @@
 //! The venue alone, on generated traffic: how long its blocks and cuts take.
 //!
-//! `cargo bench -p tidewater-venue -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v3]`. The scale multiplies the
+//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v3]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.

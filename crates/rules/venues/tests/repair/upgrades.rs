@@ -126,6 +126,6 @@ fn cuts_from_both_sides_of_a_prepared_conversion_load_as_the_unprepared_state() 
     }
     cuts.push(world.venue.ledger.cut(&mut recorder));
     let cuts = cuts.iter().map(Vec::as_slice).collect();
-    let (loaded, _) = ledger::Ledger::<tidewater_venue::Versioned>::load_parts(cuts).unwrap();
+    let (loaded, _) = ledger::Ledger::<tidewater_venues::Versioned>::load_parts(cuts).unwrap();
     assert!(fixtures::saved(&loaded) == fixtures::saved(&unprepared.venue.ledger));
 }

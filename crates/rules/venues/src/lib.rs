@@ -1,20 +1,24 @@
-//! Runs each block on the venue of its version. Only this module knows of the frozen venues.
+//! Runs each block on the venue of its version, and converts the state from each layout to the next.
+//!
+//! Only this crate knows of the frozen venues. The live venue knows only the newest version.
 
-mod conversion;
 mod rounds;
-mod rows;
+mod to_v5;
+mod to_v6;
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::{Context, Conversion, Listed, Reading, Rules, Trader, Uncounted};
+use venue::Venue;
 use wire::{
     Command, Deployment, Height, Key, LedgerId, MarketId, Message, Outcome, Price, Query, Refusal,
     SeizureId, Usd, Version, View,
 };
 
-use self::rounds::Rounds;
-use crate::Venue;
+use crate::rounds::Rounds;
+use crate::to_v5::ToV5;
+use crate::to_v6::ToV6;
 
 /// The venue as replicas run it. A state is converted in the first block of a later version.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -23,26 +27,31 @@ pub enum Versioned {
     V1(Box<venue_v1::Venue>),
     /// Versions 2 and 3, which share a layout.
     V3(Box<venue_v3::Venue>),
-    /// Versions 4 and 5.
-    V4(Box<Venue>),
+    /// Versions 4 and 5, which share another.
+    V5(Box<venue_v5::Venue>),
+    /// The live venue.
+    V6(Box<Venue>),
 }
 
 /// Evaluates `$body` with whichever venue this is, or `$v1` for version 1.
 macro_rules! with_venue {
     ($self:ident, $venue:ident => $body:expr, $old:pat => $v1:expr) => {
         match $self {
-            Self::V4($venue) => $body,
+            Self::V6($venue) => $body,
+            Self::V5($venue) => $body,
             Self::V3($venue) => $body,
             Self::V1($old) => $v1,
         }
     };
 }
 
-/// The same with today's shared part and traders. Version 3 keeps the fields of both in the venue itself.
+/// Evaluates `$live` with the live venue, or `$body` with a frozen one's shared part and traders. Version 3
+/// keeps the fields of both in the venue itself.
 macro_rules! with_parts {
-    ($self:ident, $parts:pat => $body:expr, $old:pat => $v1:expr) => {
+    ($self:ident, $venue:ident => $live:expr, $parts:pat => $body:expr, $old:pat => $v1:expr) => {
         match $self {
-            Self::V4(venue) => {
+            Self::V6($venue) => $live,
+            Self::V5(venue) => {
                 let $parts = (&venue.shared, &venue.traders);
                 $body
             }
@@ -58,12 +67,22 @@ macro_rules! with_parts {
 impl Versioned {
     /// What the reporters last said of a market's price, whether or not it is the mark.
     pub fn last_reported(&self, market: MarketId) -> Option<Price> {
-        with_parts!(self, (shared, _) => shared.listings.market(market).ok()?.pricing.last_reported(), _ => None)
+        with_parts!(
+            self,
+            it => it.last_reported(market),
+            (shared, _) => shared.listings.market(market).ok()?.pricing.last_reported(),
+            _ => None
+        )
     }
 
     /// The expiry of the lien that an unconfirmed seizure is on.
     pub fn expiry_under(&self, ledger: LedgerId, seizure: SeizureId) -> Option<Height> {
-        with_parts!(self, (_, traders) => Some(traders.claims.seized_place(ledger, seizure)?.expiry), _ => None)
+        with_parts!(
+            self,
+            it => it.expiry_under(ledger, seizure),
+            (_, traders) => Some(traders.claims.seized_place(ledger, seizure)?.expiry),
+            _ => None
+        )
     }
 
     /// Converts the state to the layout of `version`, if it has an earlier one.
@@ -73,10 +92,11 @@ impl Versioned {
         {
             *self = Self::V3(Box::new(venue_v3::Venue::upgraded(old)));
         }
-        if let Self::V3(old) = self
-            && version > Version::V3
-        {
-            *self = Self::V4(Box::new(Rounds::default().into_venue(old)));
+        if matches!(self, Self::V3(_)) && version > Version::V3 {
+            *self = Rounds::<ToV5>::default().complete(self);
+        }
+        if matches!(self, Self::V5(_)) && version > Version::V5 {
+            *self = Rounds::<ToV6>::default().complete(self);
         }
     }
 }
@@ -101,7 +121,7 @@ impl Rules for Versioned {
     ) -> Vec<Outcome> {
         self.convert_to(context.version);
         // Version 3 changed what the survey counts, and a ledger that skips it must count again too.
-        if let Self::V4(venue) = self
+        if let Self::V5(venue) = self
             && context.upgraded_from.is_some_and(|from| from < Version::V3)
         {
             venue.treasury.fund.survey.restart();
@@ -135,16 +155,21 @@ impl Rules for Versioned {
     }
 
     fn reporters(&self) -> Vec<Key> {
-        with_parts!(self, (shared, _) => shared.terms.reporters.clone(), old => old.terms.reporters.clone())
+        with_parts!(
+            self,
+            it => it.reporters(),
+            (shared, _) => shared.terms.reporters.clone(),
+            old => old.terms.reporters.clone()
+        )
     }
 
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader> {
-        if let Self::V4(venue) = self
+        if let Self::V5(venue) = self
             && let Some(family) = venue.family_trader(signer, account.unwrap_or(signer))
         {
             return Some(family);
         }
-        with_parts!(self, (shared, traders) => {
+        with_parts!(self, it => it.trader(signer, account), (shared, traders) => {
             let id = traders.accounts.find(account.unwrap_or(signer))?;
             let account = &traders.accounts[id];
             let mut agents = account.agents.iter().filter(|it| shared.now < it.until);
@@ -161,9 +186,13 @@ impl Rules for Versioned {
     }
 
     fn warm_traders(&self, keys: &[Key]) {
-        if let Self::V4(venue) = self {
-            let accounts = &venue.traders.accounts;
-            accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));
+        match self {
+            Self::V6(venue) => venue.warm_traders(keys),
+            Self::V5(venue) => {
+                let accounts = &venue.traders.accounts;
+                accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));
+            }
+            Self::V3(_) | Self::V1(_) => {}
         }
     }
 
@@ -174,8 +203,12 @@ impl Rules for Versioned {
                 Self::V3(venue) => Some(&mut **venue),
                 _ => None,
             }),
-            Self::V4(venue) => venue.read(context, query).within_some(|it| match it {
-                Self::V4(venue) => Some(&mut **venue),
+            Self::V5(venue) => venue.read(context, query).within_some(|it| match it {
+                Self::V5(venue) => Some(&mut **venue),
+                _ => None,
+            }),
+            Self::V6(venue) => venue.read(context, query).within_some(|it| match it {
+                Self::V6(venue) => Some(&mut **venue),
                 _ => None,
             }),
         }
@@ -194,26 +227,36 @@ impl Rules for Versioned {
     }
 
     fn drop_indexes(&mut self) {
-        if let Self::V4(venue) = self {
-            venue.books.drop_indexes();
-            venue.treasury.repairs.all_totals().for_each(|totals| totals.drop_index());
+        match self {
+            Self::V6(venue) => venue.drop_indexes(),
+            Self::V5(venue) => {
+                venue.books.drop_indexes();
+                venue.treasury.repairs.all_totals().for_each(|totals| totals.drop_index());
+            }
+            Self::V3(_) | Self::V1(_) => {}
         }
     }
 
     fn begin_conversion(&self, to: Version) -> Option<Box<dyn Conversion<Self>>> {
-        let is_needed = matches!(self, Self::V3(_)) && to > Version::V3;
-        is_needed.then(|| Box::new(Rounds::default()) as _)
+        match self {
+            Self::V3(_) if to > Version::V3 => Some(Box::new(Rounds::<ToV5>::default())),
+            Self::V5(_) if to > Version::V5 => Some(Box::new(Rounds::<ToV6>::default())),
+            _ => None,
+        }
     }
 
     fn counted_rows(&self) -> u32 {
         with_venue!(self, it => it.counted_rows(), _ => 0)
     }
 
-    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+    const SOURCES: &'static [certified::Source] = Venue::SOURCES;
 
     fn totals(&self) -> certified::Totals {
-        let Self::V4(venue) = self else { unreachable!("only version 4 is certified") };
-        venue.totals()
+        match self {
+            Self::V6(venue) => venue.totals(),
+            Self::V5(venue) => venue.totals(),
+            Self::V3(_) | Self::V1(_) => unreachable!("nothing is certified before version 4"),
+        }
     }
 
     fn has_work(&self) -> bool {

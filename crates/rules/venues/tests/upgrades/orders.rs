@@ -1,12 +1,19 @@
 //! Orders that were open under an earlier version keep their places, their triggers and their switches.
 
 use ledger::{Context, Rules};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::Side::{Buy, Sell};
 use wire::*;
 
 use crate::desk::*;
-use crate::stops::{reducing, stop};
+
+fn stop(mark: &str, order: NewOrder) -> NewOrder {
+    NewOrder { trigger: Some(Trigger::Stop { mark: n(mark) }), ..order }
+}
+
+fn reducing(order: NewOrder) -> NewOrder {
+    NewOrder { reduce_only: true, ..order }
+}
 
 /// Runs a block on `venue` with what `desk` has queued, and three reports.
 fn run(desk: &mut Desk, venue: &mut Versioned, version: Version, actions: Vec<(char, Action)>) {
@@ -49,7 +56,7 @@ fn resting_held_and_void_orders_and_a_far_switch_come_through_the_upgrade() {
     let last_of_version_1 = desk.now;
     desk.allowance = 1;
     run(&mut desk, &mut venue, Version::CURRENT, vec![]);
-    let Versioned::V4(upgraded) = venue else { panic!("it was not converted") };
+    let Versioned::V6(upgraded) = venue else { panic!("it was not converted") };
     desk.venue = *upgraded;
 
     assert_eq!(desk.risk().open_orders, 3 + 600 - 511 - 1);
@@ -82,8 +89,8 @@ fn reduce_only_orders_of_version_3_outlive_a_switch_and_end_with_their_position(
     actions.extend(orders.map(|order| ('A', place(order))));
     desk.allowance = 1;
     run(&mut desk, &mut venue, Version::V3, actions);
-    venue.convert_to(Version::V4);
-    let Versioned::V4(upgraded) = venue else { panic!("it was not converted") };
+    venue.convert_to(Version::CURRENT);
+    let Versioned::V6(upgraded) = venue else { panic!("it was not converted") };
     desk.venue = reload(&upgraded);
 
     let open = |desk: &Desk| Vec::from_iter(desk.account('A').orders.iter().map(|it| it.order));

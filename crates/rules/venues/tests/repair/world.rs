@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use collateral::Collateral;
 use fixtures::{Solo, deployment, key};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::*;
 
 pub const VENUE: LedgerId = LedgerId::VENUE;

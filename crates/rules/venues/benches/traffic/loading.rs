@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use ledger::{CUTS_KEPT, Rules};
 use table::{Changes, Contents, Part, RowHashes};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::{Version, decode, encode};
 
 use crate::scenarios::{CALM, WORST_CRASH, WORST_DAY};

@@ -1,44 +1,44 @@
-//! Converts a state of version 3 to today's layout.
+//! Converts a state of version 3 to the layout of versions 4 and 5.
 //!
 //! A part whose encoding has not changed goes through [`same`]. A part with private fields goes
-//! through it too, as a tuple of its stored fields in today's order.
+//! through it too, as a tuple of its stored fields in the new order.
 //!
 //! Accounts, with their orders, and claims are converted ahead of time, so each may depend only on itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::TotalsByOwner;
 use venue_v3::state as v3;
+use venue_v5::Venue;
+use venue_v5::collateral::statement::Repairs;
+use venue_v5::loss::backstop::{Cause, Closing};
+use venue_v5::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
+use venue_v5::state::account::{Account, AccountId, Accounts, Choices};
+use venue_v5::state::before_fall::BeforeFalls;
+use venue_v5::state::book::Book;
+use venue_v5::state::books::Books;
+use venue_v5::state::breaches::Breaches;
+use venue_v5::state::claims::{Claimed, Claims, Place};
+use venue_v5::state::collections::Sorted;
+use venue_v5::state::depth::Depth;
+use venue_v5::state::holders::{Holders, Payers};
+use venue_v5::state::holding::Holding;
+use venue_v5::state::hourly::HourlyCount;
+use venue_v5::state::links::Links;
+use venue_v5::state::listings::{AssetState, Listings, MarketState};
+use venue_v5::state::open_orders::OpenOrders;
+use venue_v5::state::order_options::{Options, Tags};
+use venue_v5::state::orders::{Order, OrderCounts};
+use venue_v5::state::outflow::Outflow;
+use venue_v5::state::pricing::Pricing;
+use venue_v5::state::reporting::Reporting;
+use venue_v5::state::stake::Quote;
+use venue_v5::state::stops::{Held, Stops};
+use venue_v5::state::supply::Supply;
+use venue_v5::state::totals::AssetTotals;
 use wire::MarketId;
 
-use crate::Venue;
-use crate::collateral::statement::Repairs;
-use crate::loss::backstop::{Cause, Closing};
-use crate::parts::{AccountTotals, Queues, Shared, Traders, Treasury};
-use crate::state::account::{Account, AccountId, Accounts, Choices};
-use crate::state::before_fall::BeforeFalls;
-use crate::state::book::Book;
-use crate::state::books::Books;
-use crate::state::breaches::Breaches;
-use crate::state::claims::{Claimed, Claims, Place};
-use crate::state::collections::Sorted;
-use crate::state::depth::Depth;
-use crate::state::holders::{Holders, Payers};
-use crate::state::holding::Holding;
-use crate::state::hourly::HourlyCount;
-use crate::state::links::Links;
-use crate::state::listings::{AssetState, Listings, MarketState};
-use crate::state::open_orders::OpenOrders;
-use crate::state::order_options::{Options, Tags};
-use crate::state::orders::{Order, OrderCounts};
-use crate::state::outflow::Outflow;
-use crate::state::pricing::Pricing;
-use crate::state::reporting::Reporting;
-use crate::state::stake::Quote;
-use crate::state::stops::{Held, Stops};
-use crate::state::supply::Supply;
-use crate::state::totals::AssetTotals;
 
-/// Today's form of a part that is encoded as `old` is.
+/// The new form of a part that is encoded as `old` is.
 fn same<T: BorshDeserialize>(old: &impl BorshSerialize) -> T {
     wire::decode(&wire::encode(old)).expect("both versions encode it alike")
 }

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, index};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use table::{Changes, Part};
-use tidewater_venue::Versioned;
+use tidewater_venues::Versioned;
 use wire::*;
 
 use crate::crowd::{Crowd, Population, Traffic, key, on_tick, size_for};

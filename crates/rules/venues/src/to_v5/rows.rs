@@ -1,8 +1,4 @@
 //! Converts the large tables of version 3, a row at a time.
-//!
-//! A part is told which rows of the old layout were written, and stores what they now hold wherever
-//! today's layout keeps it, indexes included. Rows come at different moments and any number of times,
-//! so the result must depend only on what each held last.
 
 use std::sync::Arc;
 
@@ -10,34 +6,14 @@ use ledger::TotalsByOwner;
 use table::Follower;
 use venue_v3::collateral::statement::LinkBooks;
 use venue_v3::state as v3;
+use venue_v5::state::account::{Account, AccountId, Accounts};
+use venue_v5::state::claims::Claims;
+use venue_v5::state::depth::{Depth, Maker};
+use venue_v5::state::holders::Holders;
 use wire::{AssetId, Difference, Height, SeizureId, Size, Statement};
 
-use super::conversion::{account, claimed, place};
-use crate::state::account::{Account, AccountId, Accounts};
-use crate::state::claims::Claims;
-use crate::state::depth::{Depth, Maker};
-use crate::state::holders::Holders;
-
-/// An account with more claims than this is converted in pieces, so that no step takes long.
-const PIECE_CLAIMS: usize = 64;
-
-/// The part of today's state that follows from some old tables.
-pub(super) trait Part: Default + Send {
-    type Old<'a>: Send;
-    /// Names a small piece of the old state.
-    type Row: Send;
-
-    /// The rows written since the last call. The first call gives them all.
-    fn written(&mut self, old: &mut Self::Old<'_>) -> Vec<Self::Row>;
-
-    /// How many ordinary rows take as long to convert as `row`.
-    fn weight(&self, _: &Self::Old<'_>, _row: &Self::Row) -> usize {
-        1
-    }
-
-    /// Converts `row` as it is now, and returns the rest of it if it is too large for one step.
-    fn convert(&mut self, old: &mut Self::Old<'_>, row: Self::Row) -> Option<Self::Row>;
-}
+use super::state::{account, claimed, place};
+use crate::rounds::{PIECE_CLAIMS, Part};
 
 #[derive(Default)]
 pub(super) struct AccountRows {
@@ -124,7 +100,7 @@ pub(super) struct ClaimRows {
 }
 
 impl Part for ClaimRows {
-    type Old<'a> = v3::claims::Claims;
+    type Old<'a> = &'a mut v3::claims::Claims;
     /// An account's claims and seizures from this place on.
     type Row = v3::claims::Place;
 
@@ -165,10 +141,10 @@ pub(super) struct TotalRows {
 }
 
 impl Part for TotalRows {
-    type Old<'a> = LinkBooks;
+    type Old<'a> = &'a mut LinkBooks;
     type Row = u32;
 
-    fn written(&mut self, old: &mut LinkBooks) -> Vec<u32> {
+    fn written(&mut self, old: &mut Self::Old<'_>) -> Vec<u32> {
         // A statement replaces all of the totals, and nothing else removes any.
         if self.statement.as_ref().map(Arc::as_ptr) != old.last.as_ref().map(Arc::as_ptr) {
             *self = Self { statement: old.last.clone(), ..Self::default() };
@@ -176,7 +152,7 @@ impl Part for TotalRows {
         old.totals.written(&self.follower)
     }
 
-    fn convert(&mut self, old: &mut LinkBooks, row: u32) -> Option<u32> {
+    fn convert(&mut self, old: &mut Self::Old<'_>, row: u32) -> Option<u32> {
         if let Some(totals) = old.totals.in_row(row) {
             self.totals.set(totals);
         }

@@ -1,0 +1,129 @@
+//! Writes the state of version 5 in the live venue's encoding.
+//!
+//! Each function lists the stored fields of the live type of its name, in that type's order. To add a field,
+//! list its first value in its place. To drop one, delete its line. A type that has no function here is encoded
+//! alike in both versions, and needs one as soon as it changes.
+//!
+//! Accounts and claims are converted ahead of the activation, so each may depend only on itself.
+
+use std::io;
+
+use borsh::BorshSerialize;
+use venue_v5::Venue;
+use venue_v5::parts::{Queues, Shared, Traders, Treasury};
+use venue_v5::state::account::Account;
+use venue_v5::state::claims::{Claimed, Place};
+use wire::Version;
+
+/// The encodings of some fields, one after another, which is how Borsh encodes a struct.
+pub(super) struct Fields(Vec<u8>);
+
+impl BorshSerialize for Fields {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+macro_rules! fields {
+    ($($field:expr),* $(,)?) => {{
+        let mut bytes = vec![];
+        $(BorshSerialize::serialize(&$field, &mut bytes).expect("writing to memory cannot fail");)*
+        Fields(bytes)
+    }};
+}
+
+/// Stands for a table, whose rows are imported separately.
+const NO_ROWS: &[u8] = &[];
+
+/// All but the rows of its tables. Orders wait for this, so it must walk no table.
+pub(super) fn venue(old: &Venue) -> Fields {
+    fields![
+        [u8::MAX; 8],
+        Version::V6,
+        shared(&old.shared),
+        traders(&old.traders),
+        old.books,
+        treasury(&old.treasury),
+        old.reporting,
+        old.sweep,
+        old.allowance,
+        old.shared.keeps_lapsed_on,
+        old.treasury.shortfalls,
+        old.shared.unreported_since_restore,
+        old.shared.old_prices,
+        old.traders.queues.proceeds,
+        old.treasury.settlement.sampling,
+        old.traders.queues.switches_in_outage,
+        old.traders.queues.has_late_stops,
+    ]
+}
+
+fn shared(old: &Shared) -> Fields {
+    fields![
+        old.now,
+        old.terms,
+        old.links,
+        old.listings,
+        old.awaited_prices,
+        old.pause,
+        old.current_move,
+        old.free_until,
+    ]
+}
+
+fn traders(old: &Traders) -> Fields {
+    let (accounts, claims) = (NO_ROWS, (NO_ROWS, NO_ROWS, &old.claims.rare));
+    fields![accounts, claims, old.orders, queues(&old.queues), old.totals]
+}
+
+fn queues(old: &Queues) -> Fields {
+    fields![old.trouble, old.swept, old.ageing, old.switches, old.alarms, old.trails, old.voiding]
+}
+
+fn treasury(old: &Treasury) -> Fields {
+    fields![
+        old.assets,
+        old.fund,
+        old.write_downs,
+        old.settlement,
+        old.calls,
+        old.home_releases,
+        old.repairs,
+        old.counts,
+    ]
+}
+
+pub(super) fn account(old: &Account) -> Fields {
+    fields![
+        old.key,
+        old.cash,
+        old.positions,
+        old.quotes,
+        old.exits,
+        old.orders,
+        old.options,
+        old.holdings,
+        old.choices,
+        old.open_orders,
+        old.claims,
+        old.agents,
+        old.cancel_at,
+        old.breached,
+        old.bankrupt,
+        old.waiting,
+        old.breaches,
+        old.bad_debt,
+        old.lapse_carry,
+        old.volume,
+        old.transfers,
+    ]
+}
+
+/// It must keep places in the same order.
+pub(super) fn place(old: Place) -> Fields {
+    fields![old.account, old.asset, old.expiry, old.ledger, old.serial]
+}
+
+pub(super) fn claimed(old: Claimed) -> Fields {
+    fields![old.amount, old.told]
+}
