@@ -32,7 +32,7 @@ had done. On real clusters it left $98,000 of credit on a released lien, and a r
 had to fit in one command of 1 MiB, which is about 13 s of full traffic.
 
 Now the collateral ledger states what it has, and the venue books the differences. The rules come from an exhaustive search of a small
-model, which found a failing trace for each simpler rule. Each trace is a test in `crates/rules/venue/tests/repair`. These choices were left open:
+model, which found a failing trace for each simpler rule. Each trace is a test in `crates/rules/venues/tests/repair`. These choices were left open:
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

@@ -13,4 +13,4 @@ its units had arrived.
 
 **What failed on the way:** Nothing.
 
-**Test:** `a_payout_that_was_delivered_from_lost_blocks_is_not_said_never_to_have_run` in crates/rules/venue/tests/repair.
+**Test:** `a_payout_that_was_delivered_from_lost_blocks_is_not_said_never_to_have_run` in crates/rules/venues/tests/repair.

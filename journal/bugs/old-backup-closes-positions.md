@@ -16,4 +16,4 @@ and the leader and the ledger always agree on it.
 **What failed on the way:** A rule for the leader alone was considered. It would have failed when the echo went stale before its
 block, or when more messages followed the statement.
 
-**Test:** `a_statement_waits_for_an_echo_so_that_lost_heights_lapse_nothing` in crates/rules/venue/tests/repair.
+**Test:** `a_statement_waits_for_an_echo_so_that_lost_heights_lapse_nothing` in crates/rules/venues/tests/repair.

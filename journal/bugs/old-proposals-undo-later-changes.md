@@ -21,4 +21,4 @@ overwrite a value are refused by a ledger that is not upgraded.
 ledger had refused would then have run in a replay.
 
 **Test:** The first three tests in crates/rules/ledger/tests/ledger/proposals.rs, and
-`a_delisting_that_was_left_over_does_not_run_once_the_market_has_reopened` in crates/rules/venue/tests/repair.
+`a_delisting_that_was_left_over_does_not_run_once_the_market_has_reopened` in crates/rules/venues/tests/repair.

@@ -14,4 +14,4 @@
 **What failed on the way:** Nothing.
 
 **Test:** `a_statement_that_the_venue_cannot_value_is_refused` and
-`the_claims_on_a_restored_ledger_lose_its_lost_locks_and_extensions` in crates/rules/venue/tests/repair.
+`the_claims_on_a_restored_ledger_lose_its_lost_locks_and_extensions` in crates/rules/venues/tests/repair.

@@ -16,4 +16,4 @@ statement also dropped, now waits for its listing.
 **What failed on the way:** Nothing.
 
 **Test:** `a_statement_that_the_venue_cannot_value_is_refused` and
-`the_pool_of_an_asset_that_is_listed_after_the_repair_is_counted_then` in crates/rules/venue/tests/repair.
+`the_pool_of_an_asset_that_is_listed_after_the_repair_is_counted_then` in crates/rules/venues/tests/repair.

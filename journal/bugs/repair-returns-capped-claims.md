@@ -18,4 +18,4 @@ cap.
 **What failed on the way:** Moving only a claim on the same lien, as first suggested, would have left the loss for any trader who
 rolls liens over.
 
-**Test:** `moves.rs` in crates/rules/venue/tests/repair.
+**Test:** `moves.rs` in crates/rules/venues/tests/repair.

@@ -13,4 +13,4 @@ the cap. They count as lost only if no lien or pool has them.
 
 **What failed on the way:** Nothing.
 
-**Test:** `a_seizure_that_is_reversed_or_forgotten_is_claimed_again_under_any_cap` in crates/rules/venue/tests/repair.
+**Test:** `a_seizure_that_is_reversed_or_forgotten_is_claimed_again_under_any_cap` in crates/rules/venues/tests/repair.

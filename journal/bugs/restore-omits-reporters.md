@@ -12,4 +12,4 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `a_state_of_version_1_names_its_reporters` in crates/rules/venue/tests/repair.
+**Test:** `a_state_of_version_1_names_its_reporters` in crates/rules/venues/tests/repair.

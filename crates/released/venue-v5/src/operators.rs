@@ -13,11 +13,7 @@ use crate::state::listings::{AssetState, MarketState};
 
 impl Venue {
     /// Refuses a proposal that another change has overtaken, in this block or before it.
-    pub fn require_current(
-        &self,
-        context: &Context,
-        command: &Command,
-    ) -> Result<(), Refusal> {
+    pub fn require_current(&self, context: &Context, command: &Command) -> Result<(), Refusal> {
         let Some(operation) = command.action.operation() else { return Ok(()) };
         let (markets, assets) = (&self.shared.listings.markets, &self.shared.listings.assets);
         let basis = match operation {

@@ -47,10 +47,7 @@ impl Venue {
     }
 
     /// What makes, on another thread, the view of an account as it is now.
-    pub fn later_view_of(
-        &mut self,
-        id: AccountId,
-    ) -> impl FnOnce() -> wire::Account + use<> {
+    pub fn later_view_of(&mut self, id: AccountId) -> impl FnOnce() -> wire::Account + use<> {
         let (account, mut view) = (self.traders.accounts[id].clone(), self.account_summary(id));
         let claims = self.with_claims_of(&[id]);
         move || {

@@ -208,11 +208,7 @@ impl Custody<'_> {
 
     /// No debtor may get more than its shortfall, and no payer may give more than it has. One that
     /// pays out of unsure value has the shortfall in turn.
-    pub fn check_charges(
-        &self,
-        context: &Context,
-        charges: &[Charge],
-    ) -> Result<(), Refusal> {
+    pub fn check_charges(&self, context: &Context, charges: &[Charge]) -> Result<(), Refusal> {
         self.shared.require_running()?;
         Refusal::unless_within("charges", charges.len(), CHARGES_MAX)?;
         let (mut owed, mut spare) = (BTreeMap::new(), BTreeMap::new());
@@ -292,11 +288,7 @@ impl Venue {
     }
 
     /// The debts stay on their accounts, and count against the fund like any other bad debt.
-    pub fn accept_shortfalls(
-        &mut self,
-        context: &Context,
-        total_max: Usd,
-    ) -> Result<(), Refusal> {
+    pub fn accept_shortfalls(&mut self, context: &Context, total_max: Usd) -> Result<(), Refusal> {
         self.shared.require_running()?;
         Refusal::unless(!self.treasury.shortfalls.is_empty(), "there is no shortfall to accept")?;
         for &ledger in &self.treasury.shortfalls.unrepaired {

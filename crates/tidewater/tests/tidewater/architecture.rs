@@ -70,6 +70,7 @@ fn only_one_crate_outside_their_folder_depends_on_the_frozen_venues() {
     let crates = crates();
     let is_frozen =
         |name: &String| crates.get(name).is_some_and(|it| it.manifest.contains("crates/released/"));
-    let users = crates.iter().filter(|(name, it)| !is_frozen(name) && it.needs.iter().any(is_frozen));
+    let users =
+        crates.iter().filter(|(name, it)| !is_frozen(name) && it.needs.iter().any(is_frozen));
     assert_eq!(Vec::from_iter(users.map(|(name, _)| name)), ["venues"]);
 }

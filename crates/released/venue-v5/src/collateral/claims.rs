@@ -23,13 +23,7 @@ impl Shared {
     }
 
     /// Puts `added` in, and takes `removed` out of, the tally that `place` belongs to.
-    pub fn retally(
-        &self,
-        holdings: &mut Holdings,
-        place: Place,
-        added: Tally,
-        removed: Tally,
-    ) {
+    pub fn retally(&self, holdings: &mut Holdings, place: Place, added: Tally, removed: Tally) {
         let upper = self.links.bound(place.ledger).upper;
         retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
     }

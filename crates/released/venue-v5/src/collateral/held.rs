@@ -109,11 +109,7 @@ impl AccountRef<'_> {
 impl Changing<'_> {
     /// Records those of a plan's `seizures` that wait for a price. One that is followed by held units
     /// shares their record.
-    pub fn await_prices(
-        &mut self,
-        treasury: &mut impl Bookkeeping,
-        seizures: &[(Place, Seizure)],
-    ) {
+    pub fn await_prices(&mut self, treasury: &mut impl Bookkeeping, seizures: &[(Place, Seizure)]) {
         let mut seizures = seizures.iter().map(|(_, it)| it).peekable();
         while let Some(&Seizure { id, asset, amount: paid, value: raised, .. }) = seizures.next() {
             let is_provisional = self.shared.listings[asset].pricing.in_doubt()

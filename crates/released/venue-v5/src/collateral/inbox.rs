@@ -95,12 +95,7 @@ impl Custody<'_> {
 }
 
 impl Changing<'_> {
-    pub fn lock(
-        &mut self,
-        context: &mut Context,
-        treasury: &mut impl Bookkeeping,
-        lock: Lock,
-    ) {
+    pub fn lock(&mut self, context: &mut Context, treasury: &mut impl Bookkeeping, lock: Lock) {
         let Lock { mut place, known, addition } = lock;
         self.note_lock_in_sweep();
         place.expiry = place.expiry.max(known.unwrap_or_default());

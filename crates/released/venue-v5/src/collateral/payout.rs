@@ -17,12 +17,7 @@ use crate::scopes::{AccountMut, Custody};
 use crate::state::account::{AccountId, FUND};
 
 impl Treasury {
-    pub fn refill_outflows(
-        &mut self,
-        context: &mut Context,
-        shared: &Shared,
-        elapsed: Span,
-    ) {
+    pub fn refill_outflows(&mut self, context: &mut Context, shared: &Shared, elapsed: Span) {
         for (asset, totals) in shared.listings.assets.iter().zip(&mut self.assets) {
             if let Some(price) = asset.pricing.known_price()
                 && totals.outflow.refill(shared.now, elapsed, totals.own_pool(), price)
@@ -174,12 +169,7 @@ impl Custody<'_> {
         Ok(Payout { id, to, asset, amount, value: listed.worth(amount), cut: Usd::ZERO })
     }
 
-    pub fn issue_payout(
-        &mut self,
-        context: &mut Context,
-        from: AccountId,
-        payout: Payout,
-    ) -> Done {
+    pub fn issue_payout(&mut self, context: &mut Context, from: AccountId, payout: Payout) -> Done {
         self.send_payout(context, from, payout);
         let (listed, totals) =
             (&self.shared.listings[payout.asset], &mut self.treasury[payout.asset]);

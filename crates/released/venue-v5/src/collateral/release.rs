@@ -59,12 +59,7 @@ impl Wanted {
 }
 
 impl Custody<'_> {
-    pub fn release(
-        &mut self,
-        context: &mut Context,
-        owner: &Key,
-        release: Release,
-    ) -> Outcome {
+    pub fn release(&mut self, context: &mut Context, owner: &Key, release: Release) -> Outcome {
         let Release { lien, amount: wanted, seize_max } = release;
         if wanted == Wanted::Exactly(Amount::ZERO) {
             return Err(Refusal::out_of_range("amount"));

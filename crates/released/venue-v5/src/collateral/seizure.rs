@@ -93,12 +93,7 @@ impl Shared {
 
 impl AccountRef<'_> {
     /// The seizures that would raise `owed`, or as many of them as `budget` allows and at least one.
-    pub fn plan_seizures(
-        &self,
-        owed: Usd,
-        reason: SeizureReason,
-        budget: &mut Budget,
-    ) -> Plan {
+    pub fn plan_seizures(&self, owed: Usd, reason: SeizureReason, budget: &mut Budget) -> Plan {
         let mut plan = Plan::new(owed, reason);
         if plan.is_complete() {
             return plan;

@@ -167,11 +167,7 @@ impl AccountMut<'_> {
     }
 
     /// Returns an account's reserve to the asset's room, and says how much it was.
-    pub fn free_reserve(
-        &mut self,
-        treasury: &mut impl Bookkeeping,
-        asset: AssetId,
-    ) -> Amount {
+    pub fn free_reserve(&mut self, treasury: &mut impl Bookkeeping, asset: AssetId) -> Amount {
         let holding = self.account.holding_mut(asset);
         let reserve = holding.map_or(Amount::ZERO, |it| std::mem::take(&mut it.reserve));
         treasury.post(asset, Entry::Reserve { old: reserve, new: Amount::ZERO });
@@ -179,12 +175,7 @@ impl AccountMut<'_> {
     }
 
     /// Gives an account whose reserve is freed one as large as its claims, up to `most`.
-    pub fn set_reserve(
-        &mut self,
-        treasury: &mut impl Bookkeeping,
-        asset: AssetId,
-        most: Amount,
-    ) {
+    pub fn set_reserve(&mut self, treasury: &mut impl Bookkeeping, asset: AssetId, most: Amount) {
         if let Some(holding) = self.account.holding_mut(asset) {
             holding.reserve = most.min(holding.live() + holding.lapsed());
             treasury.post(asset, Entry::Reserve { old: Amount::ZERO, new: holding.reserve });

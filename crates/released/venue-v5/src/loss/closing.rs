@@ -72,12 +72,7 @@ impl AccountRef<'_> {
     }
 
     /// The next thing to try for `goal`, which notes it.
-    pub fn next_close(
-        &self,
-        books: &Books,
-        standing: &Standing,
-        goal: &mut Goal,
-    ) -> Option<Close> {
+    pub fn next_close(&self, books: &Books, standing: &Standing, goal: &mut Goal) -> Option<Close> {
         match *goal {
             Goal::Liquidate { lapsed, is_crowded, ref mut tried } => {
                 let kind = if lapsed { FillKind::Lapse } else { FillKind::Liquidation };

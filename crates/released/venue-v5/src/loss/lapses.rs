@@ -126,12 +126,7 @@ impl AccountRef<'_> {
 }
 
 impl Custody<'_> {
-    pub fn drop_lapsed(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-    ) {
+    pub fn drop_lapsed(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
         let (owner, links) = (self.account(id), &self.shared.links);
         let lapsed: Vec<_> = (owner.account.holdings.iter())
             .filter(|holding| owner.may_send_home(holding))

@@ -59,12 +59,7 @@ impl AccountRef<'_> {
 
     /// How much of `amount` that leaves a claim may be unused. A seizure before a lapse, or from one that
     /// a grace excuses, takes used units first, or the debt that they paid would make a spare lock count as used.
-    pub fn unused_at_most(
-        &self,
-        place: Place,
-        amount: Amount,
-        change: ClaimChange,
-    ) -> Amount {
+    pub fn unused_at_most(&self, place: Place, amount: Amount, change: ClaimChange) -> Amount {
         let is_live = || {
             self.shared.links.stage(place.ledger, place.expiry) != Stage::Lapsed
                 || self.is_excused(place)

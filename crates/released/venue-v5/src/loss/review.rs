@@ -125,12 +125,7 @@ impl Venue {
 
 impl Traders {
     /// Looks for breaches among the accounts that have not been seen since prices moved.
-    pub fn continue_round(
-        &mut self,
-        context: &Context,
-        shared: &Shared,
-        budget: &mut Budget,
-    ) {
+    pub fn continue_round(&mut self, context: &Context, shared: &Shared, budget: &mut Budget) {
         let accounts = self.accounts.len();
         while let Trouble { next, unseen: unseen @ 1.., .. } = self.queues.trouble
             && !budget.is_spent()

@@ -81,12 +81,7 @@ impl Job for ForcedOrders<'_> {
 impl Exchange<'_> {
     /// Gives each account its turn, and leaves it touched unless it must wait for the book. They are in
     /// order of account.
-    pub fn take_turns(
-        &mut self,
-        context: &mut Context,
-        mut turns: Vec<Turn>,
-        budget: &mut Budget,
-    ) {
+    pub fn take_turns(&mut self, context: &mut Context, mut turns: Vec<Turn>, budget: &mut Budget) {
         let mut off_book = vec![];
         while !turns.is_empty() {
             let mut takers = vec![];

@@ -158,12 +158,7 @@ impl AccountRef<'_> {
 
 impl Custody<'_> {
     /// Starts or continues a write-down.
-    pub fn write_down(
-        &mut self,
-        context: &mut Context,
-        prices: GainPrices,
-        budget: &mut Budget,
-    ) {
+    pub fn write_down(&mut self, context: &mut Context, prices: GainPrices, budget: &mut Budget) {
         let fund = &self.reckon();
         if context.held || self.shared.current_move.is_unfinished {
             return;

@@ -170,10 +170,7 @@ impl dyn ClaimRows + '_ {
         (sum, count)
     }
 
-    pub fn tallies_between(
-        &self,
-        span: (Place, Place),
-    ) -> impl Iterator<Item = (Place, Tally)> {
+    pub fn tallies_between(&self, span: (Place, Place)) -> impl Iterator<Item = (Place, Tally)> {
         let claims = Stripe::range(self.claimed(span.0.account), span.0..=span.1);
         let seizures = self.seizures_between(span).map(|(place, it)| (place, Tally::seizure(&it)));
         claims.map(|(place, it)| (place, Tally::claim(it.amount))).chain(seizures)

@@ -42,12 +42,7 @@ impl AccountMut<'_> {
     }
 
     /// The same, but the venue looks at it `next` at another time.
-    pub fn queue_alarm(
-        &mut self,
-        group: Option<GroupId>,
-        at: Option<Stamp>,
-        next: Option<Stamp>,
-    ) {
+    pub fn queue_alarm(&mut self, group: Option<GroupId>, at: Option<Stamp>, next: Option<Stamp>) {
         let old = match group {
             Some(group) => std::mem::replace(&mut self.options().group_mut(group).cancel_at, at),
             None => std::mem::replace(&mut self.options().expiry_alarm, at),

@@ -78,13 +78,7 @@ impl Matcher<'_> {
     /// Lists what a fill of `size` means for the brackets of a party that has options. It has left the
     /// position `past_zero` in its own direction.
     #[cold]
-    pub fn note_bracket_fill(
-        &mut self,
-        party: &Party,
-        side: Side,
-        size: Size,
-        past_zero: Size,
-    ) {
+    pub fn note_bracket_fill(&mut self, party: &Party, side: Side, size: Size, past_zero: Size) {
         let (market, account) = (self.id(), &self.traders.accounts[party.id]);
         let mut note = |sequel| self.sheet.sequels.push((party.id, sequel));
         let has_closed = (Size::ZERO..size).contains(&past_zero);

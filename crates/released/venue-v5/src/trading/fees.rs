@@ -44,13 +44,7 @@ impl<'a> AccountRef<'a> {
 impl Matcher<'_> {
     /// The taker's fee and the maker's.
     #[inline]
-    pub fn fees(
-        &self,
-        taker: &Taker,
-        maker: AccountId,
-        size: Size,
-        price: Price,
-    ) -> (Usd, Usd) {
+    pub fn fees(&self, taker: &Taker, maker: AccountId, size: Size, price: Price) -> (Usd, Usd) {
         let notional = value_floor(size, price);
         let rates = |id| {
             let traded = || self.participant(id).map_or(Usd::ZERO, |it| it.traded);

@@ -44,11 +44,7 @@ impl Account {
 }
 
 impl Admission<'_, '_> {
-    pub fn check_joining(
-        &mut self,
-        group: GroupId,
-        order: &NewOrder,
-    ) -> Result<(), Refusal> {
+    pub fn check_joining(&mut self, group: GroupId, order: &NewOrder) -> Result<(), Refusal> {
         Refusal::unless(
             !(order.reduce_only && order.trigger.is_some()),
             "a reduce-only stop or take-profit must outlive any group, so it cannot be in one",

@@ -219,11 +219,7 @@ impl Matcher<'_> {
     }
 
     /// Fills what it can and rests what it may. Returns the order as it then is on the book.
-    pub fn run(
-        &mut self,
-        running: &mut Running,
-        budget: &mut Budget,
-    ) -> Result<Ticket, Contested> {
+    pub fn run(&mut self, running: &mut Running, budget: &mut Budget) -> Result<Ticket, Contested> {
         let Running { account, ticket, limit, own, taken } = running;
         let NewOrder { size, reduce_only, .. } = ticket.order;
         self.take_past(&taker_for(*account, ticket, *limit), own, taken, budget)?;

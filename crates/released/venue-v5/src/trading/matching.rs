@@ -168,11 +168,7 @@ impl Matcher<'_> {
 
     /// An order is spared if it may lack only what the venue is about to learn: an awaited link or
     /// price, a link that has just gone stale, or the debts that a survey has yet to count.
-    pub fn require_not_spared(
-        &self,
-        owner: AccountId,
-        change: OrderChange,
-    ) -> Result<(), Refusal> {
+    pub fn require_not_spared(&self, owner: AccountId, change: OrderChange) -> Result<(), Refusal> {
         if change == OrderChange::LinkStale {
             let stale = self.account(owner).briefly_stale_link(self.treasury);
             stale.map_or(Ok(()), |ledger| Err(Refusal::LinkStale { ledger }))?;

@@ -34,11 +34,7 @@ fn check_protection(
 }
 
 impl Admission<'_, '_> {
-    pub fn protect_group(
-        &mut self,
-        group: GroupId,
-        protection: Option<Protection>,
-    ) -> Answer {
+    pub fn protect_group(&mut self, group: GroupId, protection: Option<Protection>) -> Answer {
         protection.as_ref().map_or(Ok(()), check_protection)?;
         self.use_group(group, protection.is_some())?;
         self.owner.protect_group(self.context, group, protection);
@@ -57,11 +53,7 @@ impl Matcher<'_> {
 
     /// Refuses an order whose group has tripped since it was admitted.
     #[inline]
-    pub fn require_unfrozen(
-        &self,
-        id: AccountId,
-        group: Option<GroupId>,
-    ) -> Result<(), Refusal> {
+    pub fn require_unfrozen(&self, id: AccountId, group: Option<GroupId>) -> Result<(), Refusal> {
         let Some(group) = group else { return Ok(()) };
         let kept = self.traders.accounts[id].group(group);
         if kept.is_some_and(|it| self.shared.now < it.frozen_until)

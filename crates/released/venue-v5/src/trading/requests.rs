@@ -212,12 +212,7 @@ impl Edit {
 impl AccountMut<'_> {
     /// Leaves an order with `size`, and returns it. The caller announces it.
     #[inline]
-    pub fn shrink_order(
-        &mut self,
-        requests: &mut Requests,
-        slot: Slot,
-        size: Size,
-    ) -> Order {
+    pub fn shrink_order(&mut self, requests: &mut Requests, slot: Slot, size: Size) -> Order {
         let order = self.account.orders()[slot];
         if let Some(edit) = Edit::for_shrinking(self.id, &order, size) {
             requests.edit(order.terms.market, edit);

@@ -99,12 +99,7 @@ impl Traders {
         }
     }
 
-    pub fn fire_switches(
-        &mut self,
-        context: &mut Context,
-        shared: &Shared,
-        budget: &mut Budget,
-    ) {
+    pub fn fire_switches(&mut self, context: &mut Context, shared: &Shared, budget: &mut Budget) {
         while let Some(id) = self.queues.switches.due(shared.now)
             && budget.step()
         {

@@ -70,12 +70,7 @@ impl Exchange<'_> {
     }
 
     /// Fires out of turn what is due in the markets where an account has a position.
-    pub fn fire_triggers_of(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-    ) {
+    pub fn fire_triggers_of(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
         self.follow_up(context);
         let (account, mut tries) = (&self.traders.accounts[id], Budget::new(OUT_OF_TURN_MAX));
         let is_held = |it: &MarketId| {

@@ -104,12 +104,7 @@ impl AccountMut<'_> {
 
 impl Exchange<'_> {
     /// Voids the orders of an account that is being closed, and removes the first few.
-    pub fn clear_orders(
-        &mut self,
-        context: &mut Context,
-        id: AccountId,
-        budget: &mut Budget,
-    ) {
+    pub fn clear_orders(&mut self, context: &mut Context, id: AccountId, budget: &mut Budget) {
         if self.traders.accounts[id].open_orders == 0 {
             return;
         }

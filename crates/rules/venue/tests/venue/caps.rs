@@ -1,6 +1,5 @@
 //! Supply caps and reserves, and the least that the venue keeps anything for.
 
-use ledger::Rules;
 use wire::*;
 
 use crate::desk::*;

@@ -37,7 +37,6 @@ use venue_v5::state::supply::Supply;
 use venue_v5::state::totals::AssetTotals;
 use wire::MarketId;
 
-
 /// The new form of a part that is encoded as `old` is.
 fn same<T: BorshDeserialize>(old: &impl BorshSerialize) -> T {
     wire::decode(&wire::encode(old)).expect("both versions encode it alike")
