@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    CashReason, Change, Event, FinePrice, Key, LedgerId, MICRO, MarketId, MarketStatus, Message,
-    Rate, Side, Span, Usd,
+    CashReason, Event, FinePrice, Key, LedgerId, MICRO, MarketId, MarketStatus, Message, Rate,
+    Side, Span, Usd,
 };
 
 use crate::Venue;
@@ -30,8 +30,6 @@ pub(crate) struct Sampling {
     /// tell that another try is coming, so later orders do not count in it.
     pub arrived_by: Option<u64>,
 }
-
-/// Every round of version 4.
 impl Default for Sampling {
     fn default() -> Self {
         Self { cancels: true, counts: true, arrived_by: None }
@@ -126,16 +124,12 @@ impl Venue {
     /// Raises the index, and the anchor with it, so that the sweep treats the payment as a move in
     /// price. Returns the share of the mark that it comes to.
     fn charge_funding(&mut self, context: &mut Context, id: MarketId) -> Rate {
-        let is_on_mark = self.shared.has(Change::FundingAtPresentPrice);
         let market = &mut self.shared.listings[id];
         let (rate, Funding { index, open, .. }) = (market.funding.rate(), market.funding.clone());
         let share = (rate.wide().abs() * i128::from(open.0), MICRO * i128::from(RATE_PERIOD.0));
-        let owed_on = |price: FinePrice| mul_div_floor(price.0, share.0, share.1);
-        let each = FinePrice(match is_on_mark {
-            // The anchor is the mark from before this block, and must stay positive after any rise.
-            true => owed_on(fine(market.mark())).min(market.anchor.0 / 2),
-            false => owed_on(market.anchor),
-        });
+        let owed = mul_div_floor(fine(market.mark()).0, share.0, share.1);
+        // The anchor is the mark from before this block, and must stay positive after any rise.
+        let each = FinePrice(owed.min(market.anchor.0 / 2));
         let signed = |number: i128| number * rate.wide().signum();
         let (per_contract, per_lot) =
             (signed(each.0), signed(fine_value_floor(market.terms.lot, each).0));

@@ -3,8 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate,
-    Refusal, Size, Span,
+    Amount, AssetPrice, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate, Refusal,
+    Size, Span,
 };
 
 use crate::Venue;
@@ -35,14 +35,12 @@ impl Shared {
             self.awaited_prices.add(of, wait);
         }
         self.listings.pricings().for_each(Pricing::forget);
-        if self.has(Change::LossesAwaitPrices) {
-            self.old_prices.add_all(&self.listings, self.now);
-        }
+        self.old_prices.add_all(&self.listings, self.now);
     }
 
     fn follow_reports_since_restore(&mut self, context: &Context) {
         let (Some(age), assets) = (context.since_restore, &self.listings.assets) else { return };
-        if context.begins_hold() && self.has(Change::RepairKeepsValues) {
+        if context.begins_hold() {
             self.unreported_since_restore = assets.iter().map(|it| it.terms.id).collect();
         }
         self.unreported_since_restore
@@ -188,7 +186,7 @@ impl Venue {
             }
         }
         self.shared.listings.epoch += u64::from(changed);
-        if self.shared.old_prices.any() || changed && self.shared.has(Change::LossesAwaitPrices) {
+        if self.shared.old_prices.any() || changed {
             self.shared.old_prices.follow(&self.shared.listings, now, age_max);
         }
         if self.shared.awaited_prices.any() {

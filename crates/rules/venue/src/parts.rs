@@ -10,7 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{AssetId, Change, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms, Version};
+use wire::{AssetId, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms};
 
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
@@ -42,9 +42,6 @@ use crate::trading::trailing::Trails;
 /// What every account is judged by. Only a rule of the whole [`Venue`](crate::Venue) can change it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Shared {
-    /// The version of the block being executed, or of the last. [`stored`](crate::stored) saves it.
-    #[borsh(skip)]
-    pub version: Version,
     /// The stamp of the block being executed, or of the last.
     pub now: Stamp,
     pub terms: VenueTerms,
@@ -156,7 +153,6 @@ pub(crate) struct Counts {
 impl Shared {
     pub fn new(deployment: &Deployment) -> Self {
         Self {
-            version: Version::CURRENT,
             now: Stamp(0),
             terms: deployment.venue.clone(),
             links: Links::new(deployment.protocol, deployment.founders() - 1),
@@ -169,13 +165,6 @@ impl Shared {
             current_move: Move::default(),
             free_until: Stamp(0),
         }
-    }
-
-    /// Whether the venue runs under the changed rule.
-    #[inline]
-    #[cfg_attr(debug_assertions, track_caller)]
-    pub fn has(&self, change: Change) -> bool {
-        self.version.has(change)
     }
 
     #[inline]

@@ -2,8 +2,7 @@
 
 use ledger::{Context, Uncounted};
 use wire::{
-    Action, AssetPrice, Change, Command, Done, Downtime, MarketPrice, Outcome, Priced, Refusal,
-    Span, Stamp,
+    Action, AssetPrice, Command, Done, Downtime, MarketPrice, Outcome, Priced, Refusal, Span, Stamp,
 };
 
 use crate::Venue;
@@ -42,11 +41,10 @@ impl Venue {
                 );
             }
         }
-        let wait = self.shared.links.full_outage_wait();
-        let patience = self.shared.has(Change::OutagesNeedAgreement).then_some(wait);
+        let patience = self.shared.links.full_outage_wait();
         self.reporting.clocks.time_outage(reporters, patience);
         let after = self.reporting.clocks.uncounted();
-        if context.downtime != Downtime::Measured && self.shared.has(Change::OutagesNeedAgreement) {
+        if context.downtime != Downtime::Measured {
             self.traders.note_switches_in_outage(&self.shared, now.stamp);
         } else if !self.reporting.clocks.has_outage() {
             self.traders.forget_switches_in_outage();

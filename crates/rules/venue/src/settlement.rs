@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Change, Event, Hash, SeizureReason, Span, Stamp, Usd};
+use wire::{Event, Hash, SeizureReason, Span, Stamp, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
@@ -83,10 +83,7 @@ impl Venue {
         if cancels {
             settlement.sampled = now;
         }
-        let counts = match self.shared.has(Change::FundingCountsFirmOrders) {
-            true => draws_sample(now, elapsed),
-            false => cancels,
-        };
+        let counts = draws_sample(now, elapsed);
         // A round of samples that is still going on is left to finish.
         if (cancels || counts) && settlement.unsampled == 0 {
             settlement.unsampled = self.shared.listings.markets.len() as u16;

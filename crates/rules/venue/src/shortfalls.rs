@@ -14,8 +14,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    CHARGES_MAX, CashReason, Change, Charge, Difference, Event, Height, Key, LedgerId, PAGE_MAX,
-    Rate, Refusal, Shortfall, ShortfallPage, Subject, Usd,
+    CHARGES_MAX, CashReason, Charge, Event, Height, Key, LedgerId, PAGE_MAX, Refusal, Shortfall,
+    ShortfallPage, Usd,
 };
 
 use crate::math::worth_floor;
@@ -135,9 +135,6 @@ impl Custody<'_> {
         mut accounts: BTreeSet<Key>,
         restate: impl FnOnce(&mut Self, &mut Context),
     ) {
-        if !self.shared.has(Change::RepairNamesLosses) {
-            return restate(self, context);
-        }
         self.treasury.shortfalls.unrepaired.retain(|it| *it != ledger);
         accounts.remove(&Key::FUND);
         accounts.extend(self.treasury.shortfalls.accounts_after(None));
@@ -157,39 +154,17 @@ impl Custody<'_> {
     /// Notes each link on which a restored venue may have forgotten payouts. One that freezes before it
     /// is ever heard may be of a ledger that the backup lacked.
     fn note_unrepaired(&mut self, context: &Context) {
-        let is_activation =
-            context.upgraded_from.is_some_and(|it| it < Change::RepairNamesLosses.since());
         for ledger in self.shared.links.ledgers().filter(|it| context.require_open(*it).is_err()) {
             let freezes = |it: &Event| matches!(it, Event::Frozen { peer, .. } if *peer == ledger);
             let is_forgotten = self.shared.links.bound(ledger).upper.is_none()
                 && context.events.iter().any(freezes);
-            if (context.held || is_activation || is_forgotten) && !self.has_left(ledger) {
+            if (context.held || is_forgotten) && !self.has_left(ledger) {
                 self.treasury.shortfalls.await_statement(ledger);
             }
         }
         for &ledger in &context.forgotten_ledgers {
             self.treasury.shortfalls.await_statement(ledger);
         }
-        if is_activation && !self.treasury.shortfalls.is_empty() {
-            self.record_earlier_statements();
-        }
-    }
-
-    /// Version 4 recorded nothing, so an activation between two repairs goes by the differences.
-    fn record_earlier_statements(&mut self) {
-        let mut taken = BTreeMap::<Key, Usd>::new();
-        for difference in self.treasury.repairs.applied_differences() {
-            let Difference { account, asset, subject, booked, stated, cash } = *difference;
-            *taken.entry(account).or_default() += match subject {
-                Subject::Claim { .. } => {
-                    let price = self.shared.listings[asset].pricing.accepted();
-                    worth_floor(booked - stated.min(booked), price, Rate::ZERO)
-                }
-                _ => -cash,
-            };
-        }
-        taken.remove(&Key::FUND);
-        taken.into_iter().for_each(|(account, value)| self.treasury.shortfalls.add(account, value));
     }
 
     /// Ends the shortfalls that are now covered, as by a new lock.
@@ -258,7 +233,7 @@ impl Custody<'_> {
 impl Venue {
     /// Works out what holds up withdrawals. A pause keeps prices out of force, so it ends no shortfall.
     pub(crate) fn update_shortfalls(&mut self, context: &Context) {
-        if context.since_restore.is_some() && self.shared.has(Change::RepairNamesLosses) {
+        if context.since_restore.is_some() {
             self.custody().note_unrepaired(context);
         }
         if self.shared.pause.is_none() {

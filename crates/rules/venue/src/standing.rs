@@ -4,7 +4,7 @@
 //! An account is closed only if it is short with the prices in doubt at their better values. Value
 //! leaves it only if it is covered at the worse.
 
-use wire::{Amount, Change, Usd};
+use wire::{Amount, Usd};
 
 use crate::math::{mul_div_floor, worth_floor};
 use crate::scopes::{AccountMut, AccountRef};
@@ -217,7 +217,7 @@ impl AccountRef<'_> {
             } else if self.before_fall(asset).is_some() {
                 standing = self.with_unreported(standing, holding);
             }
-            if holding.is_ageing() && self.shared.has(Change::SealedClaims) {
+            if holding.is_ageing() {
                 standing = self.with_seal(standing, holding);
             }
         }
@@ -232,12 +232,10 @@ impl AccountRef<'_> {
     fn with_unreported(&self, mut standing: Standing, holding: &Holding) -> Standing {
         let (asset, live) = (self.asset(holding), holding.live());
         standing.unreported_fetch += asset.fetch(self.added_units(holding));
-        if self.shared.has(Change::UnreportedUnitsCoverNothing) {
-            let at_risk = asset.credit(live) - asset.credit(self.vouched_for(asset, live));
-            standing.credit_at_risk += at_risk;
-            standing.in_doubt |= at_risk > Usd::ZERO;
-            standing.fallen_fetch += self.fallen_fetch(holding, live + holding.lapsed());
-        }
+        let at_risk = asset.credit(live) - asset.credit(self.vouched_for(asset, live));
+        standing.credit_at_risk += at_risk;
+        standing.in_doubt |= at_risk > Usd::ZERO;
+        standing.fallen_fetch += self.fallen_fetch(holding, live + holding.lapsed());
         standing
     }
 
@@ -340,20 +338,15 @@ impl AccountRef<'_> {
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
         let late = |holding: &Holding| match self.link(holding).is_dark() {
             true => holding[Phase::Overdue].seized_value + holding.sealed_cash(),
-            false if self.shared.has(Change::SealedClaims) => self.unreliable_cash(holding),
-            false => Usd::ZERO,
+            false => self.unreliable_cash(holding),
         };
         let fetch = |holding: &Holding| {
-            let (asset, mut claimed) = (self.asset(holding), holding.live() + holding.lapsed());
+            let (asset, claimed) = (self.asset(holding), holding.live() + holding.lapsed());
             let mut lost = self.sealed_claims(holding);
             if self.link(holding).is_dark() {
                 lost = lost.max(holding[Phase::Overdue].claimed);
             }
-            claimed -= lost;
-            claimed = match self.shared.has(Change::UnreportedUnitsCoverNothing) {
-                true => self.vouched_for(asset, claimed),
-                false => self.held_before_fall(asset, claimed),
-            };
+            let claimed = self.vouched_for(asset, claimed - lost);
             asset.fetch(claimed)
                 - asset.at_risk(claimed, asset.terms.conversion_fee)
                 - late(holding)

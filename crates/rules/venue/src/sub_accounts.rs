@@ -2,7 +2,7 @@
 //! the debt of one never reaches another.
 
 use ledger::{Context, Trader};
-use wire::{CashReason, Change, Done, Key, Outcome, Refusal, SUB_ACCOUNTS_PER_PAGE, Usd};
+use wire::{CashReason, Done, Key, Outcome, Refusal, SUB_ACCOUNTS_PER_PAGE, Usd};
 
 use crate::scopes::Custody;
 use crate::state::holding::Holding;
@@ -31,8 +31,7 @@ impl Custody<'_> {
         let source = self.traders.accounts.find(&from).ok_or(no_cash)?;
         // A parent may have locked only for its sub-accounts.
         Refusal::unless(
-            self.traders.accounts.find(&to).is_some()
-                || !to.is_sub_account() && self.shared.has(Change::SweepsSettleOnce),
+            self.traders.accounts.find(&to).is_some() || !to.is_sub_account(),
             "the destination has no account here; lock collateral for it first",
         )?;
         let mut owner = self.traders.account_mut(self.shared, source);

@@ -4,8 +4,8 @@ use std::{io, thread};
 
 use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
-    Action, Change, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause,
-    Query, Refusal, Span, Stamp, View,
+    Action, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause, Query,
+    Refusal, Span, Stamp, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -67,14 +67,12 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
-        self.shared.version = context.version;
         self.expect_work(context, inbox, commands);
         self.events.append(&mut context.events);
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
-        let stops_waited =
-            !self.shared.permits().rely_on_links && self.shared.has(Change::OutagesNeedAgreement);
+        let stops_waited = !self.shared.permits().rely_on_links;
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -119,7 +117,6 @@ impl Rules for Venue {
     }
 
     fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
-        self.shared.version = context.version;
         self.read_clocks(context, commands)
     }
 

@@ -1,7 +1,7 @@
 //! Changing claims and unconfirmed seizures, which keeps accounts' tallies and assets' totals in step.
 
 use ledger::Context;
-use wire::{Amount, Change, ClaimChange, Event, LedgerId, Message, Seizure, Stage, Usd};
+use wire::{Amount, ClaimChange, Event, LedgerId, Message, Seizure, Stage, Usd};
 
 use super::bookkeeping::{Bookkeeping, Entry};
 use crate::change::Changing;
@@ -15,7 +15,7 @@ impl Shared {
     /// Whether reads and orders leave out the credit of a ledger's claims. After a power cut only wall clocks say
     /// that their liens have not expired, until that link answers. They still hold off liquidation.
     fn withholds_credit(&self, ledger: LedgerId) -> bool {
-        self.links.is_unmeasured(ledger) && self.has(Change::OutagesNeedAgreement)
+        self.links.is_unmeasured(ledger)
     }
 
     pub(crate) fn shown_credit(&self, asset: &AssetState, amount: Amount) -> Usd {

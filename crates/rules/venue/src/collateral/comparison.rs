@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{Peer, count_between};
 use wire::{
-    Amount, AssetId, AssetPrice, Change, Difference, Height, Key, LedgerId, LienId, Price, Rate,
-    Seizure, Subject, Usd, Version,
+    Amount, AssetId, AssetPrice, Difference, Height, Key, LedgerId, LienId, Price, Rate, Seizure,
+    Subject, Usd, Version,
 };
 
 use super::statement::Stated;
@@ -14,7 +14,6 @@ use crate::math::worth_floor;
 use crate::parts::Shared;
 use crate::scopes::Custody;
 use crate::state::claims::Place;
-use crate::state::held::Held;
 use crate::state::listings::AssetState;
 
 /// What applying a statement would do.
@@ -101,9 +100,9 @@ impl Custody<'_> {
         }
         let is_valued = |it: &Difference| {
             matches!(it.subject, Subject::Claim { .. })
-                || self.asset_of(ledger, it.asset).is_some_and(|asset| {
-                    self.shared.can_value(it, asset, &self.treasury[it.asset].held)
-                })
+                || self
+                    .asset_of(ledger, it.asset)
+                    .is_some_and(|asset| self.shared.repair_price(asset).is_some())
         };
         comparison.is_valued = comparison.differences.iter().all(is_valued);
         comparison
@@ -111,9 +110,7 @@ impl Custody<'_> {
 
     /// Whether units paid to `account` could not leave the ledger, so that it must get cash instead.
     fn is_stranded(&self, peer: &Peer, account: Key) -> bool {
-        account.is_sub_account()
-            && peer.version < Version::V4
-            && self.shared.has(Change::RepairChecksVersions)
+        account.is_sub_account() && peer.version < Version::V4
     }
 
     /// The owners who lack no more than the held units that were sent back to them, as far as the pool
@@ -322,13 +319,10 @@ impl Custody<'_> {
         let resent: Amount = comparison.resent.iter().filter(|it| it.1 == id).map(|it| it.2).sum();
         let freed = if comparison.agreed { Amount::ZERO } else { cut + totals.in_flight };
         let most = totals.pool.wide() + totals.room().wide() + freed.wide() + resent.wide();
-        let mut most = most - moved;
+        let most = most - moved;
         // Cash stands against the booked units, so they need no room. They must not overflow a sum.
         let kept = booked.min(totals.pool.wide() + CAP_MAX.wide() - totals.held() - moved);
-        if kept > most && self.shared.has(Change::RepairKeepsValues) {
-            most = kept;
-        }
-        let counted = clamp(uncapped.min(most)).max(resent);
+        let counted = clamp(uncapped.min(most.max(kept))).max(resent);
         comparison.pools.push((id, counted - resent, pool - counted));
         // The owners may have been paid more than the venue knew of, and no figure can be negative.
         let lift = (-booked).max(0);
@@ -359,30 +353,11 @@ impl Shared {
         self.listings.assets.iter().filter_map(priced).collect()
     }
 
-    fn can_value(&self, difference: &Difference, asset: &AssetState, held: &Held) -> bool {
-        if self.has(Change::RepairKeepsValues) {
-            return self.repair_price(asset).is_some();
-        }
-        // Units that may be held have no value until their fall is confirmed or withdrawn.
-        let is_forgotten =
-            difference.subject == Subject::Seized && difference.stated > difference.booked;
-        let may_be_held = is_forgotten || held.has_pooled();
-        asset.pricing.known_price().is_some() && !(may_be_held && asset.has_fallen())
-    }
-
-    /// A pause may keep it out of force. Version 4 took it only if it was the lower.
-    pub(super) fn accepted_price(&self, asset: &AssetState) -> Price {
-        match self.has(Change::RepairKeepsValues) {
-            true => asset.pricing.accepted(),
-            false => asset.pricing.accepted_low(),
-        }
-    }
-
     /// The conversion fee on units whose seizure their ledger has forgotten. Their owner owes that debt
     /// again, and the next seizure charges the fee anew.
     fn fee_to_refund(&self, asset: &AssetState, units: Amount) -> Usd {
         let worth = |fee| worth_floor(units, asset.pricing.accepted(), fee);
-        match units > Amount::ZERO && self.has(Change::RepairKeepsValues) {
+        match units > Amount::ZERO {
             true => worth(Rate::ZERO) - worth(asset.terms.conversion_fee),
             false => Usd::ZERO,
         }
@@ -390,7 +365,7 @@ impl Shared {
 
     /// What `units`, which may be negative, are worth.
     fn value_of(&self, asset: &AssetState, units: i128) -> Usd {
-        let price = self.accepted_price(asset);
+        let price = asset.pricing.accepted();
         Usd(worth_floor(clamp(units.abs()), price, Rate::ZERO).0 * units.signum())
     }
 }

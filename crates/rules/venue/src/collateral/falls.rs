@@ -11,7 +11,7 @@
 //! comes first. The same holds for a lock while a pause keeps a lower price out of force, and that
 //! counts toward solvency at the lower price.
 
-use wire::{Amount, AssetId, Change, Price, Priced, Span, Usd};
+use wire::{Amount, AssetId, Price, Priced, Span, Usd};
 
 use crate::Venue;
 use crate::loss::watch::Moves;
@@ -42,12 +42,12 @@ impl Shared {
 
     /// Whether a pause keeps a lower price out of force.
     fn hides_a_fall(&self, pricing: &Pricing) -> bool {
-        pricing.accepted_low() < pricing.price && self.has(Change::UnreportedUnitsCoverNothing)
+        pricing.accepted_low() < pricing.price
     }
 
     /// The lowest and the highest price that a last seizure allows for.
     pub(crate) fn expected_range(&self, pricing: &Pricing) -> [Price; 2] {
-        match pricing.is_missing() && self.has(Change::LossesAwaitPrices) {
+        match pricing.is_missing() {
             true => pricing.expected_range(self.now, &self.terms),
             false => [pricing.reported_low(), pricing.reported()],
         }

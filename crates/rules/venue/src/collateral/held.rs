@@ -11,8 +11,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Change, Event, HeldSeizure, HeldUnits, Key, LedgerId, PAGE_MAX,
-    Payout, PayoutId, Seizure, SeizureId, SeizureReason, Usd,
+    Amount, AssetId, CashReason, Event, HeldSeizure, HeldUnits, Key, LedgerId, PAGE_MAX, Payout,
+    PayoutId, Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use super::bookkeeping::{Bookkeeping, Entry};
@@ -28,7 +28,6 @@ use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::provisional::{Provisional, Sale};
 use crate::state::seal::Seal;
-use crate::state::totals::AssetTotals;
 
 /// Valuing an account reads at most this many unconfirmed seizures of an asset. Provisional cash
 /// from any others may be deducted twice until they are confirmed.
@@ -63,7 +62,7 @@ impl AccountRef<'_> {
 
     #[inline]
     pub(crate) fn may_have_provisional_cash(&self) -> bool {
-        !self.claims.rare().provisional.is_empty() && self.shared.has(Change::UnsureCashIsHeld)
+        !self.claims.rare().provisional.is_empty()
     }
 
     /// Its provisional cash, less what the caller has `deducted` for each holding's unconfirmed seizures.
@@ -116,8 +115,7 @@ impl Changing<'_> {
     ) {
         let mut seizures = seizures.iter().map(|(_, it)| it).peekable();
         while let Some(&Seizure { id, asset, amount: paid, value: raised, .. }) = seizures.next() {
-            let is_provisional = self.shared.listings[asset].pricing.in_doubt()
-                && self.shared.has(Change::UnsureCashIsHeld);
+            let is_provisional = self.shared.listings[asset].pricing.in_doubt();
             let (id, amount) = match seizures.next_if(|it| it.reason == SeizureReason::Held) {
                 Some(held) => (held.id, held.amount),
                 None if is_provisional => (id, Amount::ZERO),
@@ -138,9 +136,7 @@ impl Changing<'_> {
             self.claims.amend(Amendment::StopAwaitingPrice(late));
         }
         let shared = own.or(next).filter(|it| it.amount.min(it.paid) > Amount::ZERO);
-        let Some(shared) = shared.filter(|_| self.shared.has(Change::UnsureCashIsHeld)) else {
-            return;
-        };
+        let Some(shared) = shared else { return };
         if let Some(records) = own.and_then(|it| self.pooled_before(&it)) {
             self.share_out(treasury, records, HeldSeizure { amount: Amount::ZERO, ..shared });
             return;
@@ -175,11 +171,9 @@ impl Custody<'_> {
     pub(super) fn settle_held_units_on(&mut self, context: &mut Context, ledger: LedgerId) {
         let assets = self.shared.listings.assets.iter();
         let assets = assets.filter(|it| it.terms.ledger == ledger && !it.has_fallen());
-        let assets = assets.filter(|it| {
-            self.shared.repair_price(it).is_some() || !self.shared.has(Change::RepairKeepsValues)
-        });
+        let assets = assets.filter(|it| self.shared.repair_price(it).is_some());
         for asset in Vec::from_iter(assets.map(|it| it.terms.id)) {
-            while let Some(held) = self.treasury[asset].next_to_settle(self.shared) {
+            while let Some(held) = self.treasury[asset].held.oldest_ready() {
                 self.settle_held(context, held);
             }
         }
@@ -190,7 +184,7 @@ impl Custody<'_> {
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         totals.held.remove(seizure);
         self.traders.claims.amend(Amendment::StopAwaitingPrice(seizure));
-        let (price, fee) = (self.shared.accepted_price(listed), listed.terms.conversion_fee);
+        let (price, fee) = (listed.pricing.accepted(), listed.terms.conversion_fee);
         let needed = amount_ceil(raised, price, fee);
         let kept = Owed::by(&held, (price, fee)).kept;
         let returned = amount - kept;
@@ -202,44 +196,29 @@ impl Custody<'_> {
             let owner = self.traders.accounts.open(account);
             self.send_payout(context, owner, payout);
         }
-        if self.shared.has(Change::UnsureCashIsHeld) {
-            let owner = self.traders.accounts.open(account);
-            let difference = worth_floor(paid + kept, price, fee) - raised;
-            self.change(owner, |owner, treasury| {
-                if needed != paid + kept && difference != Usd::ZERO {
-                    treasury.fund.booked += difference;
-                    owner.move_cash(context, difference, CashReason::Restated { asset });
-                }
-            });
-        }
-    }
-}
-
-impl AssetTotals {
-    /// A seizure in the pool waits while its owner has a hold in flight, since its units must cover
-    /// that hold's share if the result is late.
-    fn next_to_settle(&self, shared: &Shared) -> Option<HeldSeizure> {
-        match shared.has(Change::UnsureCashIsHeld) {
-            true => self.held.oldest_ready(),
-            false => self.held.pooled().next(),
-        }
+        let owner = self.traders.accounts.open(account);
+        let difference = worth_floor(paid + kept, price, fee) - raised;
+        self.change(owner, |owner, treasury| {
+            if needed != paid + kept && difference != Usd::ZERO {
+                treasury.fund.booked += difference;
+                owner.move_cash(context, difference, CashReason::Restated { asset });
+            }
+        });
     }
 }
 
 impl Treasury {
-    /// A seizure in a pool whose price is known again.
+    /// A seizure in a pool whose price is known again. It waits while its owner has a hold in flight,
+    /// since its units must cover that hold's share if the result is late.
     fn next_to_settle(&self, shared: &Shared) -> Option<HeldSeizure> {
         let mut assets = (self.listed(shared))
             .filter(|(asset, it)| it.held.has_pooled() && !asset.pricing.in_doubt());
-        assets.find_map(|(_, it)| it.next_to_settle(shared))
+        assets.find_map(|(_, it)| it.held.oldest_ready())
     }
 
     /// What settling an asset's seizures at the price in force would give the fund.
     pub(crate) fn owed_by_held(&self, shared: &Shared, asset: AssetId) -> Owed {
-        match shared.has(Change::WriteDownsCountHeldUnits) {
-            true => self[asset].held.owed_at(shared.listings[asset].sale_terms()),
-            false => Owed::default(),
-        }
+        self[asset].held.owed_at(shared.listings[asset].sale_terms())
     }
 
     /// The units that count toward the fund's value: its own, and the held ones that the price in

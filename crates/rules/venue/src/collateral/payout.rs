@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetId, CashReason, Change, Done, Event, Key, LedgerId, Message, Outcome, Payout,
-    PayoutId, Rate, Refusal, Span, Usd, Version,
+    Amount, AssetId, CashReason, Done, Event, Key, LedgerId, Message, Outcome, Payout, PayoutId,
+    Rate, Refusal, Span, Usd, Version,
 };
 
 use super::release::check_backlog;
@@ -100,7 +100,7 @@ impl Custody<'_> {
             (self.shared.listings[asset].pricing.price, self.treasury[asset].own_pool());
         let mut amount = amount_floor(value, price);
         // The last micro-dollar can buy more of a cheap asset than is left.
-        if amount_floor(value - Usd(1), price) < pool && self.shared.has(Change::RetirementsEnd) {
+        if amount_floor(value - Usd(1), price) < pool {
             amount = amount.min(pool);
         }
         self.plan_payout(to, asset, amount)

@@ -31,7 +31,7 @@ pub(crate) struct Release {
     pub seize_max: Option<Usd>,
 }
 
-/// How much a release is for. Version 3 stores the first two in the same way.
+/// How much a release is for.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Wanted {
     /// All that can be spared.
@@ -206,10 +206,7 @@ impl AccountRef<'_> {
     /// What a release or a payout must leave covered.
     pub(super) fn withdrawal_margin(&self, exposure: &Exposure) -> Usd {
         let share = share_ceil(exposure.notional, self.shared.terms.withdrawal_margin);
-        exposure
-            .required()
-            .max(share)
-            .max(order_deposit(self.account.orders_with_legs(self.shared)))
+        exposure.required().max(share).max(order_deposit(self.account.orders_with_legs()))
     }
 
     /// The most of the asset at `place` that can go at a cost of at most `spare` in credit.

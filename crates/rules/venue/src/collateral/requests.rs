@@ -27,7 +27,7 @@ struct HomeRelease {
     kind: Kind,
 }
 
-/// With its deadline, if it has one. Version 3 stores the first two in the same way.
+/// With its deadline, if it has one.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Kind {
     Untimed,
@@ -50,9 +50,7 @@ impl HomeReleases {
     fn read_inbox(&mut self, context: &Context, inbox: &[(LedgerId, Message)]) -> Vec<HomeRelease> {
         let mut requests =
             inbox.iter().filter_map(|(source, it)| request_in(*source, it)).peekable();
-        if !context.version.has(wire::Change::MovesArrive)
-            || self.0.is_empty() && requests.peek().is_none()
-        {
+        if self.0.is_empty() && requests.peek().is_none() {
             return requests.collect();
         }
         let (mut requests, mut later) = (vec![], TopUps::new(context));
@@ -197,9 +195,7 @@ impl Custody<'_> {
         };
         // If the debt took the whole claim, no drop will tell the owner that its move is over.
         let outcome = match (kind, outcome) {
-            (Kind::Move(_), Ok(Done::Released { amount: Amount::ZERO, .. }))
-                if self.shared.has(wire::Change::MovesArrive) =>
-            {
+            (Kind::Move(_), Ok(Done::Released { amount: Amount::ZERO, .. })) => {
                 Err(Refusal::UnknownLien { lien })
             }
             (_, outcome) => outcome,

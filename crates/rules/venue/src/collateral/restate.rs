@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use ledger::{Context, Rules, count_between};
 use wire::{
-    Amount, AssetId, CashReason, Change, ClaimChange, Difference, Event, Height, Key, LedgerId,
-    LienId, Message, PayoutId, Seizure, SeizureReason, Statement, Usd,
+    Amount, AssetId, CashReason, ClaimChange, Difference, Event, Height, Key, LedgerId, LienId,
+    Message, PayoutId, Seizure, SeizureReason, Statement, Usd,
 };
 
 use super::comparison::{Comparison, Cut};
@@ -29,7 +29,7 @@ impl Venue {
         };
         let has_held = self.treasury.assets.iter().any(|it| it.held.has_pooled());
         // A statement that is refused must settle no held units.
-        let tried = (has_held && self.shared.has(Change::RepairKeepsValues))
+        let tried = has_held
             .then(|| table::trial(self, Self::tables, |it| judge(it, &mut context.clone())));
         let refused = tried.filter(|(statement, _)| !statement.applied);
         let (statement, comparison) = refused.unwrap_or_else(|| judge(self, context));
@@ -63,7 +63,7 @@ impl Venue {
         stated: &Stated,
     ) {
         let books = self.treasury.repairs.of(ledger);
-        if books.skips_seizures || !self.shared.has(Change::RepairKeepsValues) {
+        if books.skips_seizures {
             return;
         }
         for (own, theirs) in books.totals.differences(&stated.totals) {

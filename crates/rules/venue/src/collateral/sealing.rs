@@ -8,7 +8,7 @@
 //! A claim is sealed when its turn has been served, and not at a set height. So after an outage of
 //! the venue, a lapsed claim still pays for the prices that moved meanwhile.
 
-use wire::{Amount, Change, Height, LedgerId, Seizure, Span, Stage, Usd};
+use wire::{Amount, Height, LedgerId, Seizure, Span, Stage, Usd};
 
 use crate::parts::Shared;
 use crate::scopes::{AccountMut, AccountRef};
@@ -25,9 +25,7 @@ impl Shared {
     /// Whether a ledger is retired and still answers. Its bound says that any lien may have expired,
     /// but a claim that is not sealed has lapsed only now, and so a seizure will reach it.
     pub(crate) fn is_retiring(&self, ledger: LedgerId) -> bool {
-        self.links.bound(ledger).is_retired()
-            && !self.links[ledger].is_dark()
-            && self.has(Change::RetiredUnitsPayFirst)
+        self.links.bound(ledger).is_retired() && !self.links[ledger].is_dark()
     }
 }
 
@@ -79,9 +77,7 @@ impl AccountRef<'_> {
     /// height, comes too late to be relied on. One that outlives an unsealed claim shares its turn.
     pub(super) fn arrives_sealed(&self, place: Place, known: Option<Height>) -> bool {
         let links = &self.shared.links;
-        if links.stage(place.ledger, place.expiry) != Stage::Lapsed
-            || !self.shared.has(Change::SealedClaims)
-        {
+        if links.stage(place.ledger, place.expiry) != Stage::Lapsed {
             return false;
         }
         let unsealed = self.account.holding(place.asset).map_or(Height(0), Holding::sealed_below);

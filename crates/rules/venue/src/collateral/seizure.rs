@@ -10,8 +10,8 @@ use std::ops::RangeInclusive;
 use ledger::Context;
 use smallvec::SmallVec;
 use wire::{
-    Amount, AssetId, CashReason, Change, ClaimChange, Event, Height, LedgerId, Message, Priced,
-    Rate, Refusal, Seizure, SeizureId, SeizureReason, Usd,
+    Amount, AssetId, CashReason, ClaimChange, Event, Height, LedgerId, Message, Priced, Rate,
+    Refusal, Seizure, SeizureId, SeizureReason, Usd,
 };
 
 use super::bookkeeping::{Bookkeeping, Entry, Journal};
@@ -26,7 +26,6 @@ use crate::state::claim_rows::Amendment;
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
-use crate::state::listings::AssetState;
 
 /// An owner may ask for no further seizure on a lien that has this many unconfirmed. An extension
 /// moves them all, and counts as one step.
@@ -115,9 +114,6 @@ impl AccountRef<'_> {
             let Some(first) = first else { break };
             let ((place, claimed), end) = heads[first];
             if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
-                if !self.shared.has(Change::UnsureUnitsPayLast) {
-                    break;
-                }
                 heads.remove(first);
                 continue;
             }
@@ -184,14 +180,8 @@ impl AccountRef<'_> {
 
     /// Whether a holding has units that may pay.
     pub(crate) fn may_pay(&self, holding: &Holding) -> bool {
-        self.units_that_pay_first(self.asset(holding)) != Some(Amount::ZERO)
+        self.before_fall(self.asset(holding)) != Some(Amount::ZERO)
             || self.left_for_added_units(holding.asset) > Usd::ZERO
-    }
-
-    /// How many units of `asset` may pay any debt, if it has added some that no report vouches for.
-    fn units_that_pay_first(&self, asset: &AssetState) -> Option<Amount> {
-        self.before_fall(asset)
-            .filter(|_| asset.pricing.in_doubt() || self.shared.has(Change::UnsureUnitsPayLast))
     }
 
     /// Plans to take up to `most` of the claim at `place`, and returns how much.
@@ -200,7 +190,7 @@ impl AccountRef<'_> {
         let (asset, lien) = (place.asset, place.lien());
         let listed = &self.shared.listings[asset];
         let mut is_fallen = false;
-        if let Some(held) = self.units_that_pay_first(listed) {
+        if let Some(held) = self.before_fall(listed) {
             match held - held.min(plan.units_of(asset)) {
                 Amount::ZERO => is_fallen = true,
                 left => most = most.min(left),
@@ -244,9 +234,7 @@ impl AccountRef<'_> {
     pub(super) fn check_owners_plan(&self, plan: &Plan) -> Result<(), Refusal> {
         let is_unreported = |(place, _): &(Place, Seizure)| {
             let asset = &self.shared.listings[place.asset];
-            let exceeds = |vouched| {
-                !self.shared.has(Change::UnsureUnitsPayLast) || plan.units_of(place.asset) > vouched
-            };
+            let exceeds = |vouched| plan.units_of(place.asset) > vouched;
             !asset.pricing.in_doubt() && self.before_fall(asset).is_some_and(exceeds)
         };
         if plan.seizures.iter().any(is_unreported) {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_flag_and, write_flag_and};
 use ledger::{Context, LinkState, Reading, TotalsByOwner};
 use wire::{
-    Amount, AssetId, Change, Difference, Event, Height, Key, LedgerId, Message, PAGE_MAX, Refusal,
+    Amount, AssetId, Difference, Event, Height, Key, LedgerId, Message, PAGE_MAX, Refusal,
     Statement, StatementPage, Totals, Usd,
 };
 
@@ -31,7 +31,7 @@ pub(super) struct LinkBooks {
     pub totals: TotalsByOwner,
     /// Whether results may still arrive that the ledger sent under version 1, and did not count.
     pub skips_seizures: bool,
-    /// From version 5: the held units that were sent back to each owner.
+    /// The held units that were sent back to each owner.
     pub returned: Sorted<(Key, AssetId), Amount>,
     /// From the venue's half of a repair until a statement is applied.
     pub arriving: Option<Stated>,
@@ -112,9 +112,6 @@ impl Repairs {
             let stated = Stated { cash_max: repair.cash_max, ..Stated::default() };
             self.of(repair.peer).arriving = Some(stated);
         }
-        if context.upgraded_from.is_some_and(|from| from < wire::Version::V4) {
-            self.note_applied_epochs(context);
-        }
     }
 
     fn note_applied_epochs(&mut self, context: &Context) {
@@ -158,12 +155,6 @@ impl Repairs {
         Ok(StatementPage { statement: Some(*statement), differences: page.copied().collect() })
     }
 
-    /// Those of each link's last statement, if it was applied.
-    pub fn applied_differences(&self) -> impl Iterator<Item = &Difference> {
-        let last = self.0.iter().filter_map(|books| books.last.as_deref());
-        last.filter(|(statement, _)| statement.applied).flat_map(|(_, differences)| differences)
-    }
-
     pub(super) fn of(&mut self, ledger: LedgerId) -> &mut LinkBooks {
         &mut self.0[ledger.index() - 1]
     }
@@ -179,7 +170,6 @@ impl Venue {
     pub(crate) fn note_returns(&mut self, events: &[Event]) {
         for event in events {
             if let Event::HeldSettled { account, asset, returned: Amount(units @ 1..), .. } = *event
-                && self.shared.has(Change::RepairKeepsValues)
             {
                 let returned = &mut self
                     .treasury

@@ -6,7 +6,7 @@
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use wire::{Change, FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
+use wire::{FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
 
 use super::backstop::{Cause, Closing};
 use crate::budget::Budget;
@@ -272,7 +272,7 @@ impl AccountRef<'_> {
     /// A bankrupt account pays what it has lost up to the anchors, which never go back. That must take
     /// half of its claims or more, or every step of the anchors would cost a seizure.
     pub(super) fn unsettled_loss(&self, standing: &Standing) -> Usd {
-        if standing.has_lapsed || !self.shared.has(Change::SweepsSettleOnce) {
+        if standing.has_lapsed {
             return Usd::ZERO;
         }
         let loss = |gain: Usd| (-gain).max(Usd::ZERO);

@@ -4,7 +4,7 @@
 //! unrealised gain. While it surely has one, positions are closed until its margin to free is used up.
 
 use ledger::Context;
-use wire::{Amount, Change, ClaimChange, MICRO, MarketId, Size, Usd};
+use wire::{Amount, ClaimChange, MICRO, MarketId, Size, Usd};
 
 use super::liquidation::Need;
 use crate::budget::Budget;
@@ -74,7 +74,6 @@ impl AccountRef<'_> {
             _ => false,
         };
         standing.has_lapsed
-            && self.shared.has(Change::SealedClaims)
             && self.account.holdings.iter().any(|it| self.awaits_seal(it))
             && self.shared.pause.is_none()
             && permits.close_by_force

@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
-use wire::{Amount, Change, Doubt, Height, Price, Priced, SeizureReason, Usd};
+use wire::{Amount, Doubt, Height, Price, Priced, SeizureReason, Usd};
 
 use crate::collateral::seizure::Plan;
 use crate::math::{value_floor, worth_floor};
@@ -87,9 +87,6 @@ impl AccountRef<'_> {
             )
         };
         payers.sort_by_key(turn);
-        if !self.shared.has(Change::DoubtfulSeizuresAreCovered) {
-            payers.dedup_by_key(|it| turn(it));
-        }
         payers
     }
 
@@ -103,9 +100,7 @@ impl AccountRef<'_> {
             true => self.left_for_claims_in_doubt(standing, place, value),
         };
         // Whatever debt rests on a claim must be paid before it is sealed.
-        let is_relied_on = self.shared.has(Change::SealedClaims)
-            && !self.is_sealed(place)
-            && !self.shared.may_have_expired(place);
+        let is_relied_on = !self.is_sealed(place) && !self.shared.may_have_expired(place);
         let debt =
             if self.lapse_calls_debt(standing) { lack.debt } else { lack.debt.min(Usd::ZERO) };
         let lack = Lack {
@@ -142,10 +137,7 @@ impl AccountRef<'_> {
     fn cash_to_replace(&self, Payer { holding, place, .. }: Payer, is_relied_on: bool) -> Usd {
         let (link, may_have_expired) = (self.link(holding), self.shared.may_have_expired(place));
         // A dark link may only be slow. But just after an outage, none has had time to answer.
-        let may_arrive = !link.is_dark()
-            || self.shared.has(Change::DoubtfulSeizuresAreCovered)
-                && !may_have_expired
-                && link.excuses != Excuse::All;
+        let may_arrive = !link.is_dark() || !may_have_expired && link.excuses != Excuse::All;
         let may_arrive = may_arrive && !self.is_about_to_go_home(place);
         let maybe_late = |it: &Holding| {
             let is_elsewhere = self.asset(it).terms.ledger != place.ledger;
@@ -191,7 +183,6 @@ impl AccountRef<'_> {
         payer: Place,
         value: Valuation,
     ) -> Lack {
-        let pays_last = self.shared.has(Change::UnsureUnitsPayLast);
         let [mut lapsed, mut live] = [Usd::ZERO; 2];
         let holdings = self.account.holdings.iter();
         for holding in holdings.filter(|it| !self.is_in_doubt(it) && !self.link(it).is_dark()) {
@@ -199,28 +190,26 @@ impl AccountRef<'_> {
             if !self.is_sealed(payer) {
                 units = units.min(holding.lapsed() - self.sealed_claims(holding));
             }
-            let sound = |units| if pays_last { self.vouched_for(asset, units) } else { units };
+            let sound = |units| self.vouched_for(asset, units);
             lapsed += asset.fetch(sound(units));
             live += asset.fetch(sound(units + holding.live()) - sound(units));
         }
-        let (debt, margin) = match self.unexcused_margin_to_free() > Usd::ZERO {
-            true if !pays_last => return self.lack(standing, value).plus(-lapsed),
-            true => (-standing.balance - live, self.margin_to_keep(standing, value)),
-            false => (-standing.balance - live, None),
+        let margin = match self.unexcused_margin_to_free() > Usd::ZERO {
+            true => self.margin_to_keep(standing, value),
+            false => None,
         };
-        Lack { debt, margin }.plus(-lapsed)
+        Lack { debt: -standing.balance - live, margin }.plus(-lapsed)
     }
 
     /// The expiries of the claims whose last seizure is due, and that are not known to have expired.
     fn last_expiries(&self, holding: &Holding) -> Option<[RangeInclusive<Height>; 2]> {
         let (asset, links) = (self.asset(holding), &self.shared.links);
         let upper = asset.pricing.known_price().and(links.estimate(asset.terms.ledger))?;
-        let is_due_at_lapse =
-            self.shared.has(Change::SealedClaims) && self.link(holding).excuses == Excuse::Nothing;
+        let is_due_at_lapse = self.link(holding).excuses == Excuse::Nothing;
         let lead = links.protocol.window() / if is_due_at_lapse { 1 } else { 2 };
         let unexpired = links.seen(asset.terms.ledger).plus(1);
         let (overdue, sure) = (unexpired..=upper, upper.plus(1).max(unexpired)..=upper.plus(lead));
-        Some(if self.shared.has(Change::SealedClaims) { [sure, overdue] } else { [overdue, sure] })
+        Some([sure, overdue])
     }
 
     fn margin_to_keep(&self, standing: &Standing, value: Valuation) -> Option<Usd> {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{CashReason, Change, MarketId, Seizure, SeizureReason, Size, Usd};
+use wire::{CashReason, MarketId, Seizure, SeizureReason, Size, Usd};
 
 use crate::math::mul_div_floor;
 use crate::scopes::{AccountMut, Custody};
@@ -150,7 +150,7 @@ impl AccountMut<'_> {
         let balance = self.read().last_standing().balance;
         let surplus = raised.min(balance).max(Usd::ZERO);
         self.note_paid_debt(raised - surplus);
-        if surplus > Usd::ZERO && self.shared.has(Change::WriteDownsTakeOnlyGains) {
+        if surplus > Usd::ZERO {
             let open_loss = (self.account.cash - balance).max(Usd::ZERO);
             self.note(move |queues, id| queues.proceeds.add(id, surplus, open_loss));
         }

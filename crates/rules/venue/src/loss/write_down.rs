@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Change, Event, Rate, Span, Stamp, Usd};
+use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
 use crate::Venue;
@@ -128,9 +128,7 @@ impl Venue {
         let at_stake = |MarketState { terms, pricing, .. }: &MarketState| {
             value_ceil(self.books[terms.id].open_interest, gap(pricing.low(), pricing.high()))
         };
-        if !self.shared.has(Change::LossesAwaitPrices) {
-            GainPrices::AtStake(Usd::ZERO)
-        } else if awaited_prices.any() || old_prices.any_waiting(listings) {
+        if awaited_prices.any() || old_prices.any_waiting(listings) {
             GainPrices::Awaited
         } else {
             GainPrices::AtStake(in_doubt.map(at_stake).sum())
@@ -149,10 +147,7 @@ impl AccountRef<'_> {
                 false => position.exposure(listed).at_risk,
             }
         };
-        match self.shared.has(Change::WriteDownsTakeOnlyGains) {
-            true => self.account.positions().iter().map(loss).sum(),
-            false => Usd::ZERO,
-        }
+        self.account.positions().iter().map(loss).sum()
     }
 }
 
@@ -170,7 +165,7 @@ impl Custody<'_> {
         }
         let awaits_prices = prices == GainPrices::Awaited;
         let is_due = loss_to_write_down(fund).is_some() && !awaits_prices && self.may_write_down();
-        if !is_due && self.shared.has(Change::LossesAwaitPrices) {
+        if !is_due {
             let began = &mut self.treasury.write_downs.began;
             *began = Stamp(self.shared.now.0.saturating_sub(SPACING.0)).max(*began);
         }
@@ -215,10 +210,7 @@ impl Custody<'_> {
 
     /// What the fund must still repay, whatever becomes of its value.
     pub(crate) fn promised_repayment(&self) -> Usd {
-        match self.shared.has(Change::EqualRepayment) {
-            true => self.treasury.write_downs.unpaid(),
-            false => Usd::ZERO,
-        }
+        self.treasury.write_downs.unpaid()
     }
 
     /// Visits the next few accounts, and returns what is left to do.
@@ -281,11 +273,6 @@ impl Custody<'_> {
         };
         while let Some((&id, given)) = self.treasury.write_downs.owed.get_next(&next) {
             let part = Usd(mul_div_floor(given.0, value.0, owed.0));
-            if before - self.treasury.write_downs.total + part > spare
-                && !self.shared.has(Change::EqualRepayment)
-            {
-                break;
-            }
             if !budget.step() {
                 self.treasury.write_downs.repayment = Some(Repayment::Paying { next, value, owed });
                 break;

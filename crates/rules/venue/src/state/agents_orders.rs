@@ -1,4 +1,4 @@
-//! The agent that placed or last changed each of an account's orders, from version 5.
+//! The agent that placed or last changed each of an account's orders.
 //!
 //! An order stays its agent's after the approval ends, since the owner may revoke that key later.
 

@@ -41,7 +41,7 @@ struct Later {
     seal: Seal,
 }
 
-/// Without a seal it is written as an optional list of tallies, which is the layout of version 4.
+/// A tag says whether the tallies follow, and whether a seal follows them.
 fn write_later<W: io::Write>(later: &Option<Box<Later>>, writer: &mut W) -> io::Result<()> {
     match later.as_deref() {
         None => 0_u8.serialize(writer),

@@ -33,7 +33,7 @@ pub(crate) struct Options {
     pub of_agents: AgentsOrders,
 }
 
-/// Set in the stored count of trailing stops if agents' orders follow. Without them, the bytes are those of version 4.
+/// Set in the stored count of trailing stops if agents' orders follow.
 const HAS_AGENTS_ORDERS: u32 = 1 << 31;
 
 impl BorshSerialize for Options {

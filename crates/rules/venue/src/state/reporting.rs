@@ -85,7 +85,7 @@ pub(crate) struct Clocks {
     timed_for: Span,
 }
 
-/// Whether the reporters may be about to change an outage's length. Version 4 stores only the first two variants.
+/// Whether the reporters may be about to change an outage's length.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Timing {
     Settled,
@@ -106,7 +106,7 @@ struct Outage {
     length: Length,
 }
 
-/// What is known of the time that the stamps missed. Version 4 stores only the first two variants.
+/// What is known of the time that the stamps missed.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Length {
     /// No majority has been heard.
@@ -214,7 +214,7 @@ impl Clocks {
     ///
     /// It may be too much if only a minority shows it. The others then have `patience` to settle that.
     /// After it the longer time is taken, since no credit may outlive its lien.
-    pub fn time_outage(&mut self, reporters: &[Key], patience: Option<Span>) {
+    pub fn time_outage(&mut self, reporters: &[Key], patience: Span) {
         let Some(outage) = &mut self.outage else { return };
         let heard = Vec::from_iter(reporters.iter().filter_map(|it| outage.gains.get(it).copied()));
         if heard.len() < majority(reporters) {
@@ -233,12 +233,12 @@ impl Clocks {
         let minority = reporters.len() - majority(reporters);
         let vouched = gains.iter().rev().nth(minority).copied().unwrap_or_default();
         // Honest gains differ by the ages of their reports.
-        let disputed = patience.filter(|it| most.0 > vouched.0 + it.0.max(TOLERANCE as u64));
-        outage.length = match (disputed, outage.length) {
-            (Some(_), Length::Timed(timed)) => Length::Timed(timed.clamp(vouched, most)),
-            _ if heard.len() == reporters.len() => Length::Timed(most),
-            (Some(left), Length::Unknown) => Length::Disputed { left },
-            (Some(_), length) if length.is_disputed() => length,
+        let is_disputed = most.0 > vouched.0 + patience.0.max(TOLERANCE as u64);
+        outage.length = match outage.length {
+            Length::Timed(timed) if is_disputed => Length::Timed(timed.clamp(vouched, most)),
+            _ if !is_disputed || heard.len() == reporters.len() => Length::Timed(most),
+            Length::Unknown => Length::Disputed { left: patience },
+            length if length.is_disputed() => length,
             _ => Length::Timed(most),
         };
     }

@@ -76,7 +76,7 @@ struct Reached {
     opened: Sorted<AccountId, u64>,
 }
 
-/// Flags for the parts that follow the levels. Without `opened`, the bytes are those of version 4.
+/// Flags for the parts that follow the levels.
 const HAS_PASS: u8 = 1;
 const HAS_OPENED: u8 = 2;
 

@@ -82,8 +82,6 @@ pub(super) struct InFlight {
     /// Those where its position or its reserve is likely to change.
     pub unsettled: SmallVec<[MarketId; 8]>,
     pub amended: SmallVec<[OrderId; 2]>,
-    /// How many legs their fills could add.
-    pub legs: usize,
     /// The most margin that those orders could need beyond their reserves.
     claimed: Usd,
     /// The part of that which was spare, and which their markets are given.
@@ -371,7 +369,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         } else {
             self.send(ticket, None)?;
         }
-        if (order.trigger.is_some() || can_rest(&order)) && self.notes_orders_of(signer) {
+        if (order.trigger.is_some() || can_rest(&order)) && self.is_agent(signer) {
             self.owner.options().of_agents.set(id, *signer);
         }
         Ok(placed(&ticket, &Taken::default()))
@@ -525,7 +523,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     /// Refuses unless the account may have so many `more` open orders.
     #[inline]
     pub fn check_room(&mut self, more: usize) -> Result<(), Refusal> {
-        let open = self.owner.account.orders_with_legs(self.owner.shared) as usize + more;
+        let open = self.owner.account.orders_with_legs() as usize + more;
         check_room(
             open,
             self.round.kept.saturating_add_signed(self.added_orders()) as usize + more,

@@ -3,9 +3,7 @@
 //! Revoking one ends its orders in constant time. Like a cancelled group's, each keeps its reserve until it is removed.
 
 use ledger::Context;
-use wire::{
-    Agent, Change, Done, InstructionResult, Key, OrderChange, OrderRef, Outcome, Refusal, Span,
-};
+use wire::{Agent, Done, InstructionResult, Key, OrderChange, OrderRef, Outcome, Refusal, Span};
 
 use super::admission::Admission;
 use super::deposits::check_deposit;
@@ -77,7 +75,7 @@ impl Traders {
             let worth = self.account_mut(shared, id).current_standing().accepted_solvency();
             check_deposit(agents.len() + 1, worth)?;
             agents.push(Agent { key, until: shared.now.after(life) });
-        } else if self.account(shared, id).allows(&key) || shared.has(Change::AgentsEndAlike) {
+        } else {
             let mut owner = self.account_mut(shared, id);
             owner.cancel_groups_of(context, &key);
             if owner.account.options.as_mut().is_some_and(|it| it.of_agents.revoke(key)) {
@@ -91,20 +89,17 @@ impl Traders {
 
 impl Admission<'_, '_> {
     #[inline]
-    pub(super) fn notes_orders_of(&self, signer: &Key) -> bool {
+    pub(super) fn is_agent(&self, signer: &Key) -> bool {
         !signer.owns(&self.owner.account.key)
-            && self.owner.shared.has(Change::AgentsTakeTheirOrders)
     }
 
     #[inline]
     pub(super) fn sender_for(&self, signer: &Key) -> Sender {
-        let is_agent = !signer.owns(&self.owner.account.key)
-            && self.owner.shared.has(Change::AgentsSpareRelatives);
-        if is_agent { Sender::Agent(*signer) } else { Sender::Owner }
+        if self.is_agent(signer) { Sender::Agent(*signer) } else { Sender::Owner }
     }
 
     pub(super) fn note_amendment(&mut self, signer: &Key) {
-        if self.notes_orders_of(signer) {
+        if self.is_agent(signer) {
             let (source, account) = (self.source, self.owner.id);
             self.out.agents_amendments.push(AgentsAmendment { source, account, agent: *signer });
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wire::{Change, NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Trigger};
+use wire::{NewOrder, OrderChange, OrderKind, OrderRef, Price, Refusal, Size, Trigger};
 
 use super::admission::{Admission, Answer};
 use super::brackets::check_bracket;
@@ -53,7 +53,7 @@ impl Admission<'_, '_> {
         check_size(size, &self.owner.shared.listings[order.market])?;
         let old_price = limit_of(order.kind).or(order.trigger.map(trigger_mark));
         let price = Some(price).filter(|_| old_price != Some(price));
-        if limit_of(order.kind).is_none() && self.owner.shared.has(Change::OneCheckOfOrders) {
+        if limit_of(order.kind).is_none() {
             return self.change_order(slot, None, price, Resize::Left(size));
         }
         self.change_order(slot, price, None, Resize::Left(size))
@@ -94,7 +94,6 @@ impl Admission<'_, '_> {
         if has_moved
             && let Some(bracket) =
                 self.owner.account.attachment(old.id).and_then(|it| it.options.bracket)
-            && shared.has(Change::OneCheckOfOrders)
         {
             check_bracket(&order, &bracket, &shared.listings[market])?;
         }

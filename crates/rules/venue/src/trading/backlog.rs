@@ -2,7 +2,7 @@
 //!
 //! A command is authorised once, as it starts, and then gets exactly one result for each instruction.
 
-use wire::{Action, Change, Instruction, Key, OrderId, Refusal};
+use wire::{Action, Instruction, Key, OrderId, Refusal};
 
 use super::admission::Round;
 use crate::scopes::AccountRef;
@@ -57,8 +57,6 @@ impl<'a> Backlog<'a> {
 
     /// Refuses commands until the next has started, or has a signer that `owner` allows. Returns
     /// whether it refused any.
-    ///
-    /// Version 4 also refuses a command that has started, and the next then skips as many instructions.
     #[inline]
     pub fn refuse_strangers(
         &mut self,
@@ -69,10 +67,7 @@ impl<'a> Backlog<'a> {
         while let [next, rest @ ..] = self.commands
             && !matches!(next.action, Action::Trade { account: None, .. })
             && !owner.allows(next.signer)
-            && match next.action {
-                Action::Trade { .. } => self.done == 0 || !owner.shared.has(Change::AuthorisedOnce),
-                _ => owner.shared.has(Change::RefusedAgentsHoldNothing),
-            }
+            && self.done == 0
         {
             refuse(next.command, Refusal::NotAllowed);
             self.commands = rest;
@@ -85,10 +80,6 @@ impl<'a> Backlog<'a> {
     pub fn next_trade(&mut self) -> Option<(&'a Queued<'a>, &'a [Instruction], usize)> {
         let next = self.commands.first()?;
         let Action::Trade { instructions, .. } = next.action else { return None };
-        // In version 4, a trade that is too short for the count that a refused one left runs whole.
-        if self.done > instructions.len() {
-            self.done = 0;
-        }
         Some((next, instructions, self.done))
     }
 

@@ -5,8 +5,8 @@
 
 use ledger::Context;
 use wire::{
-    Bracket, Change, Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Refusal,
-    Side, Size, Stamp, Trigger,
+    Bracket, Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Refusal, Side,
+    Size, Stamp, Trigger,
 };
 
 use super::fills::Party;
@@ -14,7 +14,7 @@ use super::form::{check_form, trigger_mark};
 use super::matcher::Matcher;
 use super::options::Sequel;
 use super::requests::Edit;
-use crate::parts::{Shared, Traders};
+use crate::parts::Traders;
 use crate::scopes::Exchange;
 use crate::state::account::{Account, AccountId};
 use crate::state::listings::{MarketState, is_within};
@@ -104,14 +104,6 @@ impl Matcher<'_> {
     }
 }
 
-impl Shared {
-    /// How many of the `reserved` legs count toward deposits and limits.
-    #[inline]
-    pub(super) fn counted_legs(&self, reserved: u32) -> u32 {
-        if self.has(Change::LegsAreReserved) { reserved } else { 0 }
-    }
-}
-
 impl Traders {
     pub(crate) fn count_reserved_legs(&mut self) {
         let accounts = (0..self.accounts.len()).map(|id| &self.accounts[AccountId(id)]);
@@ -122,8 +114,8 @@ impl Traders {
 impl Account {
     /// Its open orders, and the legs that its entries could yet open.
     #[inline]
-    pub(crate) fn orders_with_legs(&self, shared: &Shared) -> u32 {
-        self.open_orders + shared.counted_legs(self.reserved_legs())
+    pub(crate) fn orders_with_legs(&self) -> u32 {
+        self.open_orders + self.reserved_legs()
     }
 
     fn reserved_legs(&self) -> u32 {

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use wire::{Change, OrderChange, Side, Size};
+use wire::{OrderChange, Side, Size};
 
 use super::fills::{Deal, Party};
 use super::matcher::Matcher;
@@ -49,7 +49,6 @@ impl Matcher<'_> {
             && self.protective_orders(party.id, side, since).any(|it| {
                 self.order(party.id, it.id).is_some()
                     || party.order.is_some_and(|(id, _)| id == it.id)
-                        && self.shared.has(Change::BracketsStayCovered)
             })
     }
 
@@ -75,9 +74,7 @@ impl Matcher<'_> {
         let legs = self.protective_orders(id, side, since);
         let mut removed = 0;
         for entry in Vec::from_iter(legs.filter_map(|it| account.attachment(it.id)?.entry)) {
-            if let Some(order) = self.order(id, entry).filter(|it| account.why_void(it).is_none())
-                && self.shared.has(Change::BracketsStayCovered)
-            {
+            if let Some(order) = self.order(id, entry).filter(|it| account.why_void(it).is_none()) {
                 self.cancel_order(id, &order, OrderChange::Cancelled);
                 removed += 1;
             }

@@ -1,7 +1,7 @@
 //! What each side of a fill on the book pays. A maker's rebate comes out of the taker's fee, so no
 //! fill costs the fund anything, and two accounts gain nothing by trading with each other.
 
-use wire::{Change, FeeTier, FillKind, Market, Price, Rate, Size, Usd, Volume};
+use wire::{FeeTier, FillKind, Market, Price, Rate, Size, Usd, Volume};
 
 use super::matcher::Matcher;
 use super::matching::Taker;
@@ -72,8 +72,7 @@ impl Matcher<'_> {
         // Any other fill needs margin for its fee, or is charged only what its account has.
         let may_not_pay = maker_fee < Usd::ZERO
             && kind == FillKind::Order
-            && self.net(id).reducible(side) > Size::ZERO
-            && self.shared.has(Change::RebatesArePaidFor);
+            && self.net(id).reducible(side) > Size::ZERO;
         let payable = match may_not_pay {
             true => self.solvency_after(id, side.signed(size), price).clamp(Usd::ZERO, taker_fee),
             false => taker_fee,

@@ -6,8 +6,8 @@
 
 use ledger::Context;
 use wire::{
-    Change, Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, Key, NewOrder,
-    OrderChange, OrderId, OrderRef, Refusal, Span,
+    Event, GroupId, INSTRUCTIONS_MAX, Instruction, InstructionResult, Key, NewOrder, OrderChange,
+    OrderId, OrderRef, Refusal, Span,
 };
 
 use super::admission::{Admission, Answer, NotNow};
@@ -82,10 +82,7 @@ impl Admission<'_, '_> {
         let sharing = command.iter().filter(|it| matches!(it, Instruction::CancelGroup { .. }));
         let mut budget =
             Budget::new(MAKERS_ASSURED.max((INSTRUCTIONS_MAX / sharing.count()) as u32));
-        let void = match self.owner.shared.has(Change::GroupsEndLiveOrders) {
-            true => self.owner.account.void_members(group),
-            false => 0,
-        };
+        let void = self.owner.account.void_members(group);
         let orders = self.owner.cancel_group(self.context, group, OrderChange::Cancelled) - void;
         if !self.owner.remove_members(self.context, &mut self.out.requests, group, &mut budget) {
             self.owner.note(|queues, id| queues.voiding.add(id));
@@ -109,7 +106,6 @@ impl AccountMut<'_> {
             it.has_members()
                 || it.protection.is_some()
                 || it.cancel_at.is_none_or(|at| self.shared.now < at)
-                || !self.shared.has(Change::CancelsBarEarlierOrders)
         })
     }
 
@@ -120,9 +116,7 @@ impl AccountMut<'_> {
         if is_agent && !joined.agents.contains(signer) {
             let mut agents = std::mem::take(&mut joined.agents);
             let is_approved = |key: &Key| self.account.agents.iter().any(|it| it.key == *key);
-            if !self.shared.has(Change::AgentsEndAlike) {
-                agents.retain(is_approved);
-            } else if agents.len() >= GROUP_AGENTS_MAX
+            if agents.len() >= GROUP_AGENTS_MAX
                 && let Some(oldest) = agents.iter().position(|key| !is_approved(key))
             {
                 agents.remove(oldest);

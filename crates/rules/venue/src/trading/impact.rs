@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{Change, Key, MICRO, OrderChange, Price, Side, Size, Usd};
+use wire::{Key, MICRO, OrderChange, Price, Side, Size, Usd};
 
 use super::fills::Deal;
 use super::matcher::Matcher;
@@ -84,18 +84,15 @@ impl Matcher<'_> {
         let (mark, lot) = (self.market.mark(), self.market.terms.lot);
         let mut next = self.book.depth.best(side).filter(|it| !is_within(side, it.price, mark));
         let (mut left, mut size, mut cost) = (IMPACT_NOTIONAL.0 * MICRO, 0, 0);
-        let mut reduced = BTreeMap::new();
         for _ in 0..MAKERS_MAX {
             let maker = next?;
-            let fills_on_trial = self.shared.has(Change::FundingCountsFirmOrders);
             budget.spend(1);
             next = self.book.depth.after(&maker);
             let (price, owner, order) = (maker.price, maker.order.account, self.order_of(&maker));
             let needed = mul_div_ceil(left, 1, price.wide());
             let wanted = Size(needed.min(Size::MAX.wide()) as i64).max(lot);
             // The fund has no resting orders, so it stands for any other account.
-            let Offer { deal, only_reduces, .. } = match self.fillable(FUND, &maker, &order, wanted)
-            {
+            let Offer { deal, .. } = match self.fillable(FUND, &maker, &order, wanted) {
                 Ok(offer) => offer,
                 Err(change) => {
                     let is_cancelled = sampling.cancels
@@ -103,7 +100,7 @@ impl Matcher<'_> {
                         && !self.may_recover(owner, change, topping_up);
                     if is_cancelled {
                         self.cancel_order(owner, &order, change);
-                    } else if fills_on_trial {
+                    } else {
                         // No taker gets past an order that is spared.
                         self.require_not_spared(owner, change).ok()?;
                         trial.dust.entry(owner).or_default().push((order, change));
@@ -111,20 +108,11 @@ impl Matcher<'_> {
                     continue;
                 }
             };
-            let mut firm = deal.size;
-            if fills_on_trial {
-                self.fill_on_trial(&deal, &order, trial);
-            } else if only_reduces {
-                // One position stands behind all of an account's orders that only reduce it.
-                let position = self.net(owner).reducible(side);
-                let unused = reduced.entry(owner).or_insert(position);
-                firm = firm.min(*unused);
-                *unused -= firm;
-            }
+            self.fill_on_trial(&deal, &order, trial);
             if sampling.arrived_by.is_some_and(|last| order.arrival > last) {
                 continue;
             }
-            let part = firm.wide().min(needed);
+            let part = deal.size.wide().min(needed);
             (size, cost) = (size + part, cost + part * price.wide());
             left -= part * price.wide();
             if left <= 0 {

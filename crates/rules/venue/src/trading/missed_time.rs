@@ -50,7 +50,7 @@ impl Traders {
     /// Follows a rise in the time that the stamps `missed` in the last outage.
     pub(crate) fn shorten_switches(&mut self, shared: &Shared, now: Stamp, missed: Span) {
         match &self.queues.switches_in_outage {
-            // The outage was under version 4.
+            // An outage that a conversion carried over may have no list of switches.
             None => self.run_out_switches_until(shared, now.after(missed)),
             Some(outage) if missed.0 < outage.taken_off.0 + CORRECTION_MIN.0 => {}
             Some(_) => self.take_off(shared, now, missed),

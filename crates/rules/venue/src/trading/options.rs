@@ -5,8 +5,8 @@
 
 use ledger::Context;
 use wire::{
-    Change, GroupId, InstructionResult, Key, MarketId, NewOrder, OpenOptions, OrderChange,
-    OrderGroup, OrderId, OrderOptions, Refusal, Side, Stamp,
+    GroupId, InstructionResult, Key, MarketId, NewOrder, OpenOptions, OrderChange, OrderGroup,
+    OrderId, OrderOptions, Refusal, Side, Stamp,
 };
 
 use super::admission::{Admission, Answer};
@@ -56,10 +56,7 @@ impl Admission<'_, '_> {
         // A leg is never refused, so its entry is.
         let legs = options.bracket.map_or(0, |it| it.triggers().count());
         if legs > 0 {
-            let others = match shared.has(Change::LegsAreReserved) {
-                true => usize::from(can_rest(&order) || order.trigger.is_some()),
-                false => self.in_flight.legs,
-            };
+            let others = usize::from(can_rest(&order) || order.trigger.is_some());
             self.check_room(others + legs)?;
         }
 
@@ -68,7 +65,6 @@ impl Admission<'_, '_> {
         let InstructionResult::Placed { order: id, .. } = result else {
             unreachable!("an order that is not refused is placed")
         };
-        self.in_flight.legs += legs;
         options.group.inspect(|group| self.owner.join_group(*group, id, signer));
         if is_attached {
             let attachment =
@@ -195,9 +191,7 @@ impl Exchange<'_> {
                 {
                     self.grow_legs(context, id, fill)
                 }
-                Sequel::EntryFilled(fill) if self.shared.has(Change::BracketsStayCovered) => {
-                    self.cancel_entry(context, id, fill.entry)
-                }
+                Sequel::EntryFilled(fill) => self.cancel_entry(context, id, fill.entry),
                 &Sequel::LeftGroup(order, group) => {
                     let mut owner = self.account_mut(id);
                     owner.options().group_mut(group).leave(order);

@@ -3,7 +3,7 @@
 //!
 //! It cancels a relative's too, if its sender could have. Otherwise it fills past them, and cannot rest.
 
-use wire::{Change, Key, OrderChange, OrderId, Refusal, Side};
+use wire::{Key, OrderChange, OrderId, Refusal, Side};
 
 use super::matcher::Matcher;
 use crate::MAKERS_MAX;
@@ -69,7 +69,6 @@ impl Matcher<'_> {
     pub(super) fn sender_of_held(&self, account: AccountId, order: OrderId) -> Sender {
         let account = &self.traders.accounts[account];
         match account.options.as_ref().and_then(|it| it.of_agents.agent_of(order)) {
-            _ if !self.shared.has(Change::AgentsSpareRelatives) => Sender::Owner,
             Some(agent) => Sender::Agent(agent),
             None if account.attachment(order).is_some_and(|it| it.entry.is_some()) => {
                 Sender::Unknown

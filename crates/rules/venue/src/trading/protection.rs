@@ -4,7 +4,7 @@
 //! of spare margin. A fill that reaches its market's share is contested, and so is counted alone.
 
 use ledger::Context;
-use wire::{Change, Event, GroupId, MarketId, OrderChange, Protection, Refusal, Span, Stamp, Usd};
+use wire::{Event, GroupId, MarketId, OrderChange, Protection, Refusal, Span, Stamp, Usd};
 
 use super::admission::{Admission, Answer};
 use super::fills::Deal;
@@ -78,7 +78,6 @@ impl Matcher<'_> {
         let mut groups = self.traders.accounts[deal.taker.id].groups().iter();
         if let Some((order, _)) = deal.taker.order
             && let Some(group) = groups.find(|it| it.protection.is_some() && it.contains(order))
-            && self.shared.has(Change::CancelledGroupsStop)
         {
             self.require_unfrozen(deal.taker.id, Some(group.id))?;
             return Ok(!self.is_alone());

@@ -4,7 +4,7 @@ use std::mem::ManuallyDrop;
 
 use ledger::Context;
 use wire::{
-    Change, Event, InstructionResult, Key, MarketId, NewOrder, OrderChange, Price, Side, Size, Usd,
+    Event, InstructionResult, Key, MarketId, NewOrder, OrderChange, Price, Side, Size, Usd,
 };
 
 use super::amendment::Resize;
@@ -226,7 +226,6 @@ impl AccountMut<'_> {
         if self.account.has_exits()
             && !order.terms.reduce_only
             && self.account.quote(order.terms.market).open == 0
-            && self.shared.has(Change::BracketsStayCovered)
         {
             requests.edit(order.terms.market, Edit::Unpark(self.id));
         }

@@ -3,10 +3,10 @@
 //! Each account's commands run in order. One that depends on what the markets will make of an earlier
 //! one waits for the next round, with all that follow it. Most blocks need only one.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use ledger::Context;
-use wire::{Action, Change, Done, InstructionResult, Key, Outcome, Refusal};
+use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
 
 use super::admission::{Admission, Round, answer_stranger};
 use super::backlog::{Backlog, Queued, instruction_count};
@@ -67,8 +67,7 @@ impl Venue {
                 self.run_others(context, commands, &mut backlogs);
             }
             let counts = &mut self.traders.orders;
-            let kept = counts.kept
-                + u64::from(self.shared.counted_legs(self.traders.queues.reserved_legs));
+            let kept = counts.kept + u64::from(self.traders.queues.reserved_legs);
             let round = Round { ids, arrivals: counts.arrivals, places, kept, is_first };
             counts.arrivals += 3 * u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
@@ -114,17 +113,14 @@ impl Venue {
         let (accounts, mut has_any) = (queued.chunk_by(|a, b| a.account == b.account), false);
         for own in accounts.filter(|own| own.len() > 1 && own.iter().any(is_other)) {
             let owner = self.traders.account(&self.shared, own[0].account);
-            let mut approved = BTreeMap::new();
+            let mut approved = BTreeSet::new();
             for &Queued { command, signer, action, .. } in own {
-                let is_agent =
-                    || approved.get(signer).copied().unwrap_or_else(|| owner.allows(signer));
+                let is_agent = || approved.contains(signer) || owner.allows(signer);
                 if !signer.owns(&owner.account.key) && !is_agent() {
                     commands[command as usize].outcome = Some(Err(Refusal::NotAllowed));
                     has_any = true;
-                } else if let Action::ApproveAgent { agent, life } = action.inner()
-                    && (life.is_some() || !self.shared.has(Change::AuthorisedOnce))
-                {
-                    approved.insert(agent, life.is_some());
+                } else if let Action::ApproveAgent { agent, life: Some(_) } = action.inner() {
+                    approved.insert(agent);
                 }
             }
         }
@@ -144,9 +140,6 @@ impl Venue {
         let mut moving = Vec::from_iter(backlogs.iter_mut());
         while !moving.is_empty() {
             self.run_next_others(context, commands, &mut moving);
-            if !self.shared.has(Change::RefusedAgentsHoldNothing) {
-                break;
-            }
             moving.retain_mut(|backlog| {
                 let owner = self.traders.account(&self.shared, backlog.account());
                 backlog.refuse_strangers(&owner, |it, why| {
@@ -270,10 +263,7 @@ impl Exchange<'_> {
         self.follow_up(context);
         for Reply { source: Source { command, instruction }, result, steps } in replies {
             let command = &mut commands[command as usize];
-            // In version 4 a command can lose instructions, and so have too few results.
-            if let Some(kept) = command.results().get_mut(instruction as usize) {
-                *kept = result;
-            }
+            command.results()[instruction as usize] = result;
             command.steps += steps;
         }
         for it in &amendments {

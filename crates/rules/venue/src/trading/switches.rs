@@ -6,9 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{
-    Change, DEADLINE_MAX, Done, Downtime, NewOrder, OrderChange, Outcome, Refusal, Span, Stamp,
-};
+use wire::{DEADLINE_MAX, Done, Downtime, NewOrder, OrderChange, Outcome, Refusal, Span, Stamp};
 
 use super::agents::no_account;
 use super::form::can_rest;
@@ -41,7 +39,7 @@ impl Shared {
     /// Until when a switch that ran out `at` that time refuses orders, if it still does.
     pub(super) fn refuses_until(&self, at: Stamp) -> Option<Stamp> {
         let until = at.after(DEADLINE_MAX);
-        (self.now < until && self.has(Change::CancelsBarEarlierOrders)).then_some(until)
+        (self.now < until).then_some(until)
     }
 
     /// Refuses an `order` under a switch that has fired, unless it only closes or protects a position.

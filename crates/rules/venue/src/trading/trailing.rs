@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    Change, Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Price, Rate,
-    Refusal, Side, Stamp, Trigger,
+    Event, MarketId, NewOrder, OrderChange, OrderId, OrderKind, OrderRef, Price, Rate, Refusal,
+    Side, Stamp, Trigger,
 };
 
 use super::form::trigger_mark;
@@ -153,7 +153,6 @@ impl Exchange<'_> {
             let stop_loss = attachment.options.bracket.and_then(|it| it.stop_loss);
             if let (Some(level), Some(stop_loss)) = (moved.map(trigger_mark), stop_loss)
                 && merit(side, level) >= merit(side, stop_loss)
-                && owner.shared.has(Change::OneCheckOfOrders)
             {
                 return owner.cancel_order(context, requests, slot, OrderChange::Cancelled);
             }

@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use ledger::Context;
 use wire::{
-    Change, MarketId, NewOrder, OrderChange, OrderId, OrderKind, Price, Rate, Refusal, Side, Size,
-    Stamp, Trigger, Usd,
+    MarketId, NewOrder, OrderChange, OrderId, OrderKind, Price, Rate, Refusal, Side, Size, Stamp,
+    Trigger, Usd,
 };
 
 use super::form::limit_for;
@@ -140,13 +140,12 @@ impl Matcher<'_> {
             && order.retry_at.is_none()
             && self.traders.accounts[id].quote(self.id()).open > 0
             && self.net(id).reducible(order.terms.side) == Size::ZERO
-            && self.shared.has(Change::BracketsStayCovered)
     }
 
     /// Follows a fill that has opened a position, which orders on `side` would reduce.
     #[inline]
     pub(super) fn begin_exits(&mut self, id: AccountId, side: Side) {
-        if self.traders.accounts[id].has_exits() && self.shared.has(Change::BracketsStayCovered) {
+        if self.traders.accounts[id].has_exits() {
             self.book.stops.note_opening(id, side);
             self.wake_exits(id, &[side]);
         }
@@ -183,7 +182,7 @@ impl Matcher<'_> {
             return self.announce_order(id, rest.view(), OrderChange::NothingToReduce);
         }
         // What its entries fill from now on would be more than it closes.
-        if size < held.order.size && self.shared.has(Change::BracketsStayCovered) {
+        if size < held.order.size {
             budget.spend(self.cancel_entries(id, side.opposite()));
         }
         // A take-profit that the mark has left would no longer take one.
@@ -204,9 +203,7 @@ impl Matcher<'_> {
                 if rest.order.size > Size::ZERO {
                     // What was meant to close a position must not open another once that is gone.
                     rest.order.reduce_only |= only_closes && !held.fired;
-                    if let Some(group) = rest.tags.group.filter(|_| rest.order.reduce_only)
-                        && self.shared.has(Change::GroupsEndLiveOrders)
-                    {
+                    if let Some(group) = rest.tags.group.filter(|_| rest.order.reduce_only) {
                         rest.tags.group = None;
                         self.sheet.sequels.push((id, Sequel::LeftGroup(rest.id, group)));
                     }
@@ -241,7 +238,6 @@ impl Matcher<'_> {
             order.kind = OrderKind::Market { slippage: market.terms.band };
         }
         let steps = (budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX);
-        let is_sparing = self.shared.has(Change::OneCheckOfOrders);
         let sender = self.sender_of_held(id, rest.id);
         let mut try_with = |own| {
             let mut makers = Budget::new(steps);
@@ -250,9 +246,9 @@ impl Matcher<'_> {
             (ran, makers.is_spent())
         };
         // Its owner's orders must not keep it from the makers behind them, so those go if they use up its steps.
-        let ran = match is_sparing.then(|| try_with(OwnOrders::spared(sender))) {
-            Some((ran, false)) => ran,
-            Some((Ok(ran), true)) if ran.1.filled + ran.0.order.size > Size::ZERO => Ok(ran),
+        let ran = match try_with(OwnOrders::spared(sender)) {
+            (ran, false) => ran,
+            (Ok(ran), true) if ran.1.filled + ran.0.order.size > Size::ZERO => Ok(ran),
             _ => try_with(OwnOrders::of(sender)).0,
         };
         match ran {

@@ -117,19 +117,16 @@ fn units_with_no_price_pay_no_debt_that_rests_on_units_with_one() {
 
 #[test]
 fn held_units_wait_for_their_owners_later_hold() {
-    for (version, waits) in [(Version::V4, false), (Version::CURRENT, true)] {
-        let mut desk = Desk::on(version, |_| {}).with_long(USD, "10300", "1000", DAY);
-        desk.report_price(ETH, "100");
-        desk.lock_for('A', ETH, "5", minutes(31));
-        desk.lock_for('A', ETH, "495", minutes(33));
-        desk.report_marks(&["80"]);
-        // Version 4 makes its last seizures half a window later.
-        desk.pass(minutes(if waits { 2 } else { 17 }));
-        desk.wait(minutes(2));
-        assert_eq!(held(&desk).len(), 2);
-        desk.report_price(ETH, "2000");
-        assert_eq!(returned(&desk) == n("0"), waits);
-        desk.confirm('A', true);
-        assert_eq!(held(&desk), []);
-    }
+    let mut desk = Desk::new().with_long(USD, "10300", "1000", DAY);
+    desk.report_price(ETH, "100");
+    desk.lock_for('A', ETH, "5", minutes(31));
+    desk.lock_for('A', ETH, "495", minutes(33));
+    desk.report_marks(&["80"]);
+    desk.pass(minutes(2));
+    desk.wait(minutes(2));
+    assert_eq!(held(&desk).len(), 2);
+    desk.report_price(ETH, "2000");
+    assert_eq!(returned(&desk), n("0"));
+    desk.confirm('A', true);
+    assert_eq!(held(&desk), []);
 }

@@ -82,16 +82,14 @@ fn a_move_that_seizures_leave_nothing_for_is_not_granted() {
 
 #[test]
 fn a_request_for_everything_takes_an_earlier_top_up_and_no_later_one() {
-    for (version, kept) in [(Version::V4, "0"), (Version::V5, "40")] {
-        let mut desk = Desk::on(version, |_| {});
-        let lien = desk.lock('A', USD, "100");
-        desk.queue_top_up('A', lien, "7", DAY);
-        ask_at_home(&mut desk, lien, 0, None);
-        ask_at_home(&mut desk, lien, 0, None);
-        desk.queue_top_up('A', lien, "40", DAY);
-        desk.tick();
-        assert_eq!(desk.claimed('A'), n(kept));
-    }
+    let mut desk = Desk::new();
+    let lien = desk.lock('A', USD, "100");
+    desk.queue_top_up('A', lien, "7", DAY);
+    ask_at_home(&mut desk, lien, 0, None);
+    ask_at_home(&mut desk, lien, 0, None);
+    desk.queue_top_up('A', lien, "40", DAY);
+    desk.tick();
+    assert_eq!(desk.claimed('A'), n("40"));
 }
 
 #[test]
@@ -260,18 +258,15 @@ fn rounding_up_to_a_whole_unit_takes_no_release_past_its_limit() {
 
 #[test]
 fn a_move_whose_whole_claim_pays_a_debt_is_refused() {
-    for (version, is_told) in [(Version::V4, false), (Version::V5, true)] {
-        let mut desk = Desk::on(version, |_| {});
-        let (owner, lien) = (key('A'), desk.lock_for('A', USD, "10", minutes(60)));
-        desk.lock('A', USD, "100000");
-        desk.lose('A', 100);
-        let deadline = desk.height_in(minutes(1));
-        let request =
-            Message::MoveRequested { lien, owner, amount: None, deadline, seize_max: None };
-        desk.inbox.push((lien.ledger, request));
-        desk.tick();
-        assert!(desk.account('A').claims.iter().all(|it| it.lien != lien));
-        let refusal = Refusal::UnknownLien { lien };
-        assert_eq!(desk.sent.contains(&Message::ReleaseRefused { lien, owner, refusal }), is_told);
-    }
+    let mut desk = Desk::new();
+    let (owner, lien) = (key('A'), desk.lock_for('A', USD, "10", minutes(60)));
+    desk.lock('A', USD, "100000");
+    desk.lose('A', 100);
+    let deadline = desk.height_in(minutes(1));
+    let request = Message::MoveRequested { lien, owner, amount: None, deadline, seize_max: None };
+    desk.inbox.push((lien.ledger, request));
+    desk.tick();
+    assert!(desk.account('A').claims.iter().all(|it| it.lien != lien));
+    let refusal = Refusal::UnknownLien { lien };
+    assert!(desk.sent.contains(&Message::ReleaseRefused { lien, owner, refusal }));
 }

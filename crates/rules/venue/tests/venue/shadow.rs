@@ -88,9 +88,7 @@ impl Shadow {
             self.apply(event);
         }
         self.follow_further_holds(desk);
-        if desk.input.context.version >= Change::AgentsTakeTheirOrders.since() {
-            self.follow_agents(&desk.input.commands, outcomes);
-        }
+        self.follow_agents(&desk.input.commands, outcomes);
         let mut bad_debt = Usd::ZERO;
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
@@ -117,8 +115,7 @@ impl Shadow {
         let for_owners = |asset: AssetId| -> i128 {
             let held = self.for_owners.values().filter(|it| it.0.asset == asset);
             held.map(|(held, first)| {
-                let counts = desk.context().version.has(Change::WriteDownsCountHeldUnits);
-                let Some(first) = first.filter(|_| counts) else { return held.amount.wide() };
+                let Some(first) = first else { return held.amount.wide() };
                 let fee = listings.assets[asset.index()].asset.conversion_fee;
                 let each = price_of(&listings, asset) * (MICRO - fee.wide());
                 let needed = (first.value.0 * MICRO * MICRO + each - 1) / each;

@@ -23,8 +23,8 @@ fn plain(order: NewOrder) -> Instruction {
 
 /// In one block, an agent's close costs `A` its agents while the agent's third instruction waits,
 /// and `A` then sends `next`. Returns how many results each of the two commands got.
-fn lose_agents_midway(version: Version, next: &[Instruction]) -> (Desk, Vec<Option<usize>>) {
-    let mut desk = Desk::on(version, |_| {});
+fn lose_agents_midway(next: &[Instruction]) -> (Desk, Vec<Option<usize>>) {
+    let mut desk = Desk::new();
     desk.join(&[('A', USD, "5"), ('B', USD, "1000")]);
     desk.block_after(PACE, (0..32).map(|it| (key('A'), approve(it, Some(DAY)))).collect());
     desk.cross('A', 'B', "0.8");
@@ -47,21 +47,9 @@ fn lose_agents_midway(version: Version, next: &[Instruction]) -> (Desk, Vec<Opti
 fn a_command_that_has_started_finishes_and_the_next_runs_whole() {
     for count in 1..=4 {
         let stops = vec![plain(stop("120", market_order(Buy, "1"))); count];
-        let (desk, results) = lose_agents_midway(Version::CURRENT, &stops);
+        let (desk, results) = lose_agents_midway(&stops);
         assert_eq!((results, desk.account('A').orders.len()), (vec![Some(3), Some(count)], count));
     }
-}
-
-#[test]
-fn version_4_runs_a_short_command_behind_one_that_lost_its_agent() {
-    assert_eq!(lose_agents_midway(Version::V4, &[CANCEL_ALL]).1, [None, Some(1)]);
-}
-
-#[test]
-fn version_4_survives_a_reply_to_a_command_that_lost_instructions() {
-    let next = [CANCEL_ALL, CANCEL_ALL, plain(market_order(Buy, "0.1"))];
-    assert_eq!(lose_agents_midway(Version::V4, &next).1, [None, Some(1)]);
-    assert_eq!(lose_agents_midway(Version::V4, &next[..2]).1, [None, Some(0)]);
 }
 
 #[test]

@@ -27,8 +27,8 @@ struct Traffic {
 }
 
 impl Traffic {
-    fn new(version: Version, seed: u64) -> Self {
-        let mut desk = Desk::on(version, |it| it.venue.order_value_min = n("0.1"));
+    fn new(seed: u64) -> Self {
+        let mut desk = Desk::with(|it| it.venue.order_value_min = n("0.1"));
         desk.fund_pool(USD, "10000");
         desk.join(&RICH.map(|name| (name, USD, "10000")));
         Self { desk, random: ChaCha8Rng::seed_from_u64(seed), agents: [0, 1, 2].map(agent) }
@@ -179,7 +179,7 @@ fn assert_covered(account: &Account) {
 #[test]
 fn mixed_commands_do_what_their_results_say_with_or_without_a_restart() {
     for seed in seeds() {
-        let (mut traffic, mut accepted) = (Traffic::new(Version::CURRENT, seed), BTreeSet::new());
+        let (mut traffic, mut accepted) = (Traffic::new(seed), BTreeSet::new());
         for _ in 0..BLOCKS {
             let (after, commands) = traffic.draw();
             let desk = &mut traffic.desk;
@@ -198,20 +198,6 @@ fn mixed_commands_do_what_their_results_say_with_or_without_a_restart() {
             assert_covered(&desk.account(CAREFUL));
             assert_eq!(twin.block_after(after, commands), outcomes);
             assert!(twin.events == desk.events && encode(&twin.venue) == encode(&desk.venue));
-        }
-    }
-}
-
-#[test]
-fn mixed_commands_stop_no_venue_on_version_4_or_after_its_upgrade() {
-    for seed in seeds() {
-        let mut traffic = Traffic::new(Version::V4, seed);
-        for (version, blocks) in [(Version::V4, BLOCKS), (Version::CURRENT, BLOCKS / 5)] {
-            traffic.desk.version = version;
-            for _ in 0..blocks {
-                let (after, commands) = traffic.draw();
-                traffic.desk.block_after(after, commands);
-            }
         }
     }
 }
