@@ -182,11 +182,6 @@ impl Held {
         self.pooled.by_id.get(&self.index.ready.first()?).copied()
     }
 
-    /// The seizures that have reached the pool, oldest first.
-    pub fn pooled(&self) -> impl Iterator<Item = HeldSeizure> {
-        self.pooled.by_id.values().copied()
-    }
-
     fn take_from_owner(&mut self, seizure: &HeldSeizure) {
         match self.for_owner(&seizure.account) - seizure.amount {
             Amount::ZERO => self.by_owner.remove(&seizure.account),

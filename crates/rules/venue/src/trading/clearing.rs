@@ -43,14 +43,6 @@ struct Share {
     unrealised: Usd,
 }
 
-/// A fill that the account may have.
-pub(super) struct Cleared {
-    /// Whether that is only because it reduces the position.
-    pub only_reduces: bool,
-    /// Whether it could be too much together with other markets' fills.
-    pub is_contested: bool,
-}
-
 impl Share {
     /// Whether it covers a change in `cash`, and one in exposure from `before` to `after`. Gains count
     /// only against this share of a net loss, and cash that comes in bears any deficit's cut.
@@ -63,14 +55,15 @@ impl Share {
 }
 
 impl Matcher<'_> {
-    /// `is_reserved` says whether the party's order reserves margin.
+    /// Refuses a party's side of `deal`, or returns whether it is contested: it could be too much together
+    /// with other markets' fills. `is_reserved` says whether the party's order reserves margin.
     pub(super) fn clear(
         &mut self,
         deal: &Deal,
         party: &Party,
         side: Side,
         is_reserved: bool,
-    ) -> Result<Cleared, Refusal> {
+    ) -> Result<bool, Refusal> {
         let (market, treasury, account) = (self.market, self.treasury, self.account(party.id));
         let (participant, start) = self.judged(party.id);
         let before = &participant.stake;
@@ -89,20 +82,19 @@ impl Matcher<'_> {
         if let Some(share) = &start.share {
             let share = Share { spare: share.spare + participant.granted, ..*share };
             if share.covers(treasury, cash - participant.cash_before, &start.here, &here) {
-                return Ok(Cleared { only_reduces: false, is_contested: false });
+                return Ok(false);
             }
         }
         let (then, is_shared) = (start.elsewhere + here, start.share.is_some());
         let margin = account.with_staged(|it| it.check_new_risk(treasury, cash, &then));
         if !reduces || margin.is_ok() && !is_shared {
-            return margin.map(|()| Cleared { only_reduces: false, is_contested: is_shared });
+            return margin.map(|()| is_shared);
         }
 
-        let only_reduces = margin.is_err();
         let size = side.signed(deal.size);
         let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
         if loss <= Usd::ZERO {
-            return Ok(Cleared { only_reduces, is_contested: false });
+            return Ok(false);
         }
         let standing = self.standing(party.id);
         let withheld = account.with_staged(|it| it.withheld_credit());
@@ -117,7 +109,7 @@ impl Matcher<'_> {
         }
         // Another market may be spending all that is above initial margin.
         let frees_its_loss = keeps_ratio && -change <= now.initial - then.initial;
-        Ok(Cleared { only_reduces, is_contested: is_shared && !frees_its_loss })
+        Ok(is_shared && !frees_its_loss)
     }
 
     /// Checks an order that admission has not, or that has filled since. It needs no share, as it adds

@@ -1,7 +1,7 @@
 //! Meeting resting orders in price-time order. Both sides are checked again at every fill: a maker
 //! that fails is cancelled and matching goes on, and a taker that fails stops.
 
-use wire::{FillKind, MarketId, MarketStatus, OrderChange, Price, Refusal, Side, Size, Usd};
+use wire::{FillKind, MarketId, OrderChange, Price, Refusal, Side, Size, Usd};
 
 use super::fills::{Deal, OrderIds, Party};
 use super::matcher::{Contested, Matcher};
@@ -38,8 +38,6 @@ pub(crate) struct Taken {
 /// What a resting order can do.
 pub(super) struct Offer {
     pub deal: Deal,
-    /// Whether it may fill only because that reduces its owner's position.
-    pub only_reduces: bool,
     pub is_contested: bool,
 }
 
@@ -96,7 +94,7 @@ impl Matcher<'_> {
             }
             let order = self.order_of(&maker);
             match self.offer(taker, wanted, &maker, &order) {
-                Ok(Offer { deal, is_contested, .. }) => match self.check_taker(&deal) {
+                Ok(Offer { deal, is_contested }) => match self.check_taker(&deal) {
                     Ok(is_taker_contested) if is_contested || is_taker_contested => {
                         return Err(Contested);
                     }
@@ -241,15 +239,10 @@ impl Matcher<'_> {
             },
         };
         let is_reserved = !order.terms.reduce_only;
-        let cleared =
+        let is_contested =
             self.clear(&deal, &deal.maker, side, is_reserved).map_err(|it| change_for(&it))?;
-        let must_reduce = cleared.only_reduces || self.market.status == MarketStatus::ReduceOnly;
         let may_trip = order.tags.group.is_some_and(|it| self.may_trip_with_others(&deal, it));
-        Ok(Offer {
-            deal,
-            only_reduces: !is_reserved || must_reduce,
-            is_contested: cleared.is_contested || may_trip,
-        })
+        Ok(Offer { deal, is_contested: is_contested || may_trip })
     }
 
     /// Returns whether the taker's side of `deal` is contested.
@@ -268,6 +261,6 @@ impl Matcher<'_> {
         if deal.size > room && growth.sum::<Size>() > room.max(Size::ZERO) {
             return Err(Refusal::OpenInterestCap);
         }
-        Ok(self.clear(deal, &deal.taker, deal.side, false)?.is_contested)
+        self.clear(deal, &deal.taker, deal.side, false)
     }
 }
