@@ -95,6 +95,7 @@ fn closings(old: &venue_v3::Venue, venue: &Venue) -> Vec<Closing> {
 fn shared(old: &venue_v3::Venue) -> Shared {
     let current = &old.sweep.current;
     Shared {
+        version: wire::Version::V4,
         unreported_since_restore: vec![],
         keeps_lapsed_on: vec![],
         now: old.now,
