@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use gateway::{Gateway, Permit};
@@ -15,6 +16,9 @@ use crate::command_result::{Accepted, CommandResult};
 use crate::extract::Body;
 use crate::ledger_path::LedgerPath;
 use crate::problem::{Answer, Problem};
+
+/// The header that asks for a signed receipt.
+const SIGNED: &str = "tidewater-signed";
 
 pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -80,7 +84,9 @@ async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -
 ///
 /// It runs at most once, and never after its deadline. The same body sent again, to any gateway,
 /// gets the first result, which is kept until 22 seconds past the deadline at the venue, and five elsewhere.
-#[utoipa::path(post, path = "/v1/commands", request_body = Signed, responses(
+#[utoipa::path(post, path = "/v1/commands", request_body = Signed,
+    params(("tidewater-signed" = Option<bool>, Header, description = "With `true`, a receipt comes with status 200 as a `SignedAnswer`, even that of a refusal")),
+    responses(
     (status = OK, body = Accepted),
     (status = CONFLICT, body = Problem, description = "The ledger refused it, for good"),
     (status = GONE, body = Problem, description = "Its deadline is too old to say whether it ran"),
@@ -89,8 +95,14 @@ async fn clock(State(gateway): State<Gateway>, LedgerPath(ledger): LedgerPath) -
 async fn submit(
     State(gateway): State<Gateway>,
     Extension(permit): Extension<Permit>,
+    headers: HeaderMap,
     Body(signed, bytes): Body<Signed>,
 ) -> Result<impl IntoResponse, Problem> {
+    let encoding = match headers.get(SIGNED).map(HeaderValue::as_bytes) {
+        Some(b"true") => Some(Encoding::Json),
+        Some(b"false") | None => None,
+        Some(_) => return Err(Problem::malformed(format_args!("{SIGNED} must be true or false"))),
+    };
     let upstream = gateway.upstream(signed.command.ledger)?;
     let verified = Verified::check(signed);
     if let Err(refusal) = &verified {
@@ -98,10 +110,10 @@ async fn submit(
         permit.charge_for(refusal);
         permit.throttle.restored().await;
     }
-    let result = CommandResult::of(upstream.submit(verified?, bytes, &upstream.quota()).await);
-    let body = serde_json::to_string(&result).expect("a receipt is plain data");
-    let body = gateway.deployment().name_links(body);
-    Ok((result.status(), [(CONTENT_TYPE, "application/json")], body))
+    let answer = upstream.submit(verified?, bytes, encoding, &upstream.quota()).await;
+    let result = CommandResult::of(answer);
+    let (status, body) = (result.status(), result.into_json(gateway.deployment(), |it| it));
+    Ok((status, [(CONTENT_TYPE, "application/json")], body))
 }
 
 /// What became of a command, signed by a replica

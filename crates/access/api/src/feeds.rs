@@ -17,7 +17,9 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use wire::stream::{FeedMark, Response, Resume};
-use wire::{BlockInfo, Event, Key, LedgerId, MarketId, Refusal, Signed, Stamp, Topic, View};
+use wire::{
+    BlockInfo, Encoding, Event, Key, LedgerId, MarketId, Refusal, Signed, Stamp, Topic, View,
+};
 
 use crate::command_result::CommandResult;
 use crate::json::parse;
@@ -53,6 +55,9 @@ pub enum FeedRequest {
         id: u64,
         /// The body of `POST /v1/commands`.
         signed: Box<Signed>,
+        /// Whether a replica is to sign its receipt, as with the header `tidewater-signed`.
+        #[serde(default)]
+        signed_result: bool,
     },
 }
 
@@ -204,8 +209,14 @@ impl Socket {
     async fn answer(&mut self, answers: Vec<CommandAnswer>) -> Result<(), Error> {
         for (id, answer) in answers {
             let body = CommandResult::of(answer.inspect_err(|it| self.permit.charge_for(it)));
-            let text = json(&FeedMessage::Result { id, status: body.status().as_u16(), body });
-            self.socket.feed(Message::text(self.gateway.deployment().name_links(text))).await?;
+            let message = |body: CommandResult| FeedMessage::Result {
+                id,
+                status: body.status().as_u16(),
+                body,
+            };
+            self.socket
+                .feed(Message::text(body.into_json(self.gateway.deployment(), message)))
+                .await?;
         }
         self.socket.flush().await
     }
@@ -279,8 +290,9 @@ impl Socket {
         }
         match request {
             Ok(None) => {}
-            Ok(Some(FeedRequest::Command { id, signed })) => {
-                commands.add(&self.gateway, id, text.len(), *signed);
+            Ok(Some(FeedRequest::Command { id, signed, signed_result })) => {
+                let encoding = signed_result.then_some(Encoding::Json);
+                commands.add(&self.gateway, id, text.len(), *signed, encoding);
             }
             Ok(Some(FeedRequest::Subscribe { id, ledger, topic, resume })) => {
                 if let Err(refusal) = self.subscribe(id, ledger, topic, resume) {

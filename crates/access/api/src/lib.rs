@@ -29,6 +29,7 @@ mod relaying;
 mod remote;
 mod risk_desk;
 mod server;
+mod signed;
 mod socket_commands;
 mod statement;
 mod webhook;
@@ -71,6 +72,7 @@ pub fn router(
         .merge(explanation::routes());
     let (routes, declared) = OpenApiRouter::new()
         .merge(queries::routes())
+        .merge(signed::routes())
         .merge(risk_desk::routes().with_state(risk))
         .merge(pages::routes())
         .merge(proofs::routes(daily))

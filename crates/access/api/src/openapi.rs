@@ -13,7 +13,7 @@ use crate::relaying::ProofMessage;
         title = "Tidewater",
         description = "Reading needs no key. Every change is a signed command: see docs/signing.md."
     ),
-    components(schemas(Problem, FeedRequest, FeedMessage, ProofMessage))
+    components(schemas(Problem, FeedRequest, FeedMessage, ProofMessage, wire::Query))
 )]
 struct Document;
 

@@ -8,7 +8,7 @@ use std::task::Poll;
 
 use gateway::{CommandAnswer, Gateway, Submissions};
 use tokio::time::timeout_at;
-use wire::{LedgerId, Signed};
+use wire::{Encoding, LedgerId, Signed};
 
 #[derive(Default)]
 pub struct SocketCommands {
@@ -29,13 +29,20 @@ impl SocketCommands {
     }
 
     /// Takes a command that took `bytes` to send. It gets exactly one answer.
-    pub fn add(&mut self, gateway: &Gateway, id: u64, bytes: usize, signed: Signed) {
+    pub fn add(
+        &mut self,
+        gateway: &Gateway,
+        id: u64,
+        bytes: usize,
+        signed: Signed,
+        encoding: Option<Encoding>,
+    ) {
         let ledger = signed.command.ledger;
         let submissions = match self.by_ledger.entry(ledger) {
             Entry::Occupied(known) => Ok(known.into_mut()),
             Entry::Vacant(new) => gateway.submissions(ledger).map(|it| new.insert(it.into())),
         };
-        if let Err(refusal) = submissions.and_then(|it| it.add(id, bytes, signed)) {
+        if let Err(refusal) = submissions.and_then(|it| it.add(id, bytes, signed, encoding)) {
             self.answers.push((id, Err(refusal)));
         }
     }

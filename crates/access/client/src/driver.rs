@@ -18,7 +18,7 @@ use tokio::task::coop::{has_budget_remaining, unconstrained};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
-use wire::{Stamp, decode, encode};
+use wire::{LastAnswer, Stamp, decode, encode};
 
 use crate::congestion::{Congestion, Trade};
 use crate::{Map, Overflow};
@@ -117,6 +117,7 @@ pub(crate) struct Driver {
     calls: Map<u64, oneshot::Sender<Response>>,
     subscribers: Map<u64, Subscriber>,
     congestion: Congestion,
+    last_signed: LastAnswer,
     progress: u64,
     feeds: usize,
     mark: Mark,
@@ -146,6 +147,7 @@ impl Driver {
             feeds,
             mark,
             congestion: Congestion::default(),
+            last_signed: LastAnswer::default(),
             newest: Stamp(0),
             idle_periods: 0,
             probe: None,
@@ -287,7 +289,12 @@ impl Driver {
     async fn receive_ready(&mut self, first: Bytes) -> io::Result<()> {
         let mut next = Some(first);
         while let Some(frame) = next {
-            let Answer { id, response } = decode(&frame).map_err(io::Error::other)?;
+            let Answer { id, mut response } = decode(&frame).map_err(io::Error::other)?;
+            if let Response::SignedReceipt(abridged) = response {
+                let whole =
+                    self.last_signed.complete(abridged).ok_or(io::ErrorKind::InvalidData)?;
+                response = Response::SignedAnswer(whole);
+            }
             self.progress += u64::from(!matches!(
                 response,
                 Response::Refused(_) | Response::Status(_) | Response::Mark(_)

@@ -23,6 +23,7 @@ mod pool;
 mod proofs;
 mod quota;
 mod sharing;
+mod signed_reads;
 mod statements;
 pub mod stream;
 mod submissions;

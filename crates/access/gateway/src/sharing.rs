@@ -70,42 +70,64 @@ pub(crate) async fn to_its_end<V: Send + 'static>(
     }
 }
 
-struct Question<V> {
+struct Question<V, T> {
     /// Held while it is being asked.
     turn: Arc<tokio::sync::Mutex<()>>,
-    /// The answer that has yet to be asked for.
-    next: Mutex<Option<WeakShared<BoxFuture<'static, V>>>>,
+    next: Mutex<Option<Next<V, T>>>,
 }
+
+/// The answer that has yet to be asked for, and what each of its callers brought.
+type Next<V, T> = (WeakShared<BoxFuture<'static, V>>, Vec<T>);
 
 /// Asks each question once at a time, whether or not its callers wait. Callers who wait together share
 /// the next answer, so every caller's answer was asked for after it arrived.
-pub(crate) struct Batched<K: Eq + Hash, V>(Live<K, Question<V>>);
+pub(crate) struct Batched<K: Eq + Hash, V, T = ()>(Live<K, Question<V, T>>);
 
 impl<K: Clone + Eq + Hash + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Batched<K, V> {
+    pub fn get(&self, key: K, ask: impl Future<Output = V> + Send + 'static) -> Answer<V> {
+        self.join(key, (), |_| ask).1
+    }
+}
+
+impl<K, V, T> Batched<K, V, T>
+where
+    K: Clone + Eq + Hash + Send + Sync + 'static,
+    V: Clone + Send + Sync + 'static,
+    T: Send + 'static,
+{
     pub fn new() -> Self {
         Self(Live::default())
     }
 
-    pub fn get(&self, key: K, ask: impl Future<Output = V> + Send + 'static) -> Answer<V> {
+    /// Adds `item` to those that the next `ask` is given, and returns its place among them.
+    pub fn join<F: Future<Output = V> + Send + 'static>(
+        &self,
+        key: K,
+        item: T,
+        ask: impl FnOnce(Vec<T>) -> F + Send + 'static,
+    ) -> (usize, Answer<V>) {
         let open =
             || Ok::<_, Infallible>(Question { turn: Arc::default(), next: Mutex::default() });
         let Ok(question) = self.0.get(key, open);
         let (mut next, question) = (question.next.lock(), question.clone());
-        if let Some(answer) = next.as_ref().and_then(WeakShared::upgrade) {
-            return answer;
+        if let Some((answer, items)) = &mut *next
+            && let Some(answer) = answer.upgrade()
+        {
+            items.push(item);
+            return (items.len() - 1, answer);
         }
         let answer = async move {
             let turn = question.turn.clone().lock_owned().await;
-            question.next.lock().take();
+            let (_, items) = question.next.lock().take().expect("it stays while a caller waits");
             to_its_end(async move {
                 let _held = (turn, question);
-                ask.await
+                ask(items).await
             })
             .await
         };
         let answer = answer.boxed().shared();
-        *next = answer.downgrade();
-        answer
+        *next = answer.downgrade().map(|it| (it, vec![item]));
+        (0, answer)
     }
 }
 

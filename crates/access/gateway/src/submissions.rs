@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use client::Forwarded;
 use client::overtaking::Cancel;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -13,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use host::Host;
 use host::shed_orders::ShedOrders;
 use tokio::time::Instant;
-use wire::{CommandKind, Key, OVERTAKEN_MAX, Receipt, Refusal, ShedOrder, Signed};
+use wire::{CommandKind, Encoding, Key, OVERTAKEN_MAX, Refusal, ShedOrder, Signed};
 
 use crate::Upstream;
 use crate::backlog::Backlog;
@@ -23,11 +24,12 @@ use crate::quota::Quota;
 /// The id that its client gave a command, and the bytes that it took to send.
 type Ticket = (u64, usize);
 /// A command's id, and what became of it.
-pub type CommandAnswer = (u64, Result<Receipt, Refusal>);
+pub type CommandAnswer = (u64, Result<Forwarded, Refusal>);
 
 /// What is kept of a command during its check, which may shed it.
 struct Arrival {
     ticket: Ticket,
+    encoding: Option<Encoding>,
     number: u64,
     signer: Key,
     order: Option<ShedOrder>,
@@ -41,7 +43,7 @@ pub struct Submissions {
     last_number: u64,
     /// These may be forged, so only a cancel on this connection takes them along.
     shed: ShedOrders<ShedOrder>,
-    forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Receipt, Refusal>)>>,
+    forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Forwarded, Refusal>)>>,
 }
 
 impl Submissions {
@@ -69,11 +71,19 @@ impl Submissions {
     }
 
     /// Takes a command that took `bytes` to send. Those added between two polls are checked together.
-    pub fn add(&mut self, id: u64, bytes: usize, signed: Signed) -> Result<(), Refusal> {
+    /// With an `encoding`, its receipt is signed.
+    pub fn add(
+        &mut self,
+        id: u64,
+        bytes: usize,
+        signed: Signed,
+        encoding: Option<Encoding>,
+    ) -> Result<(), Refusal> {
         let may_shed = signed.command.action.opens_risk() && !self.backlog.is_quiet();
         self.last_number += 1;
         let arrival = Arrival {
             ticket: (id, bytes),
+            encoding,
             number: self.last_number,
             signer: signed.command.signer,
             order: ShedOrder::of(&signed.command),
@@ -108,7 +118,7 @@ impl Submissions {
 
     fn forward(&mut self, checked: Checked<Arrival>) {
         for (arrival, verified) in checked {
-            let Arrival { ticket: (id, bytes), number, signer, .. } = arrival;
+            let Arrival { ticket: (id, bytes), encoding, number, signer, .. } = arrival;
             match &verified {
                 Err(Refusal::Overloaded) => self.note_shed(&arrival),
                 Ok(command) if command.command().action.takes_orders_back() => {
@@ -123,7 +133,7 @@ impl Submissions {
                 _ => {}
             }
             let (upstream, quota) = (self.upstream.clone(), self.quota.clone());
-            let receipt = async move { upstream.submit(verified?, bytes, &quota).await };
+            let receipt = async move { upstream.submit(verified?, bytes, encoding, &quota).await };
             self.forwarded.push(receipt.map(move |it| ((id, bytes), it)).boxed());
         }
     }

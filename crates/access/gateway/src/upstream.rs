@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{At, Ledger};
+use client::{At, Forwarded, Ledger};
+use futures::future::BoxFuture;
 use host::shed_orders::ShedOrders;
 use host::shedding::Shedding;
 use host::turns::{Caller, Turn, Turns};
@@ -26,6 +27,7 @@ use crate::metrics::{Metrics, of_ledger};
 use crate::proofs::Lanes;
 use crate::quota::Quota;
 use crate::sharing::{Batched, Serial, to_its_end};
+use crate::signed_reads::SignedReads;
 
 /// How often the follower is asked for its status, which tells the ledger's clock.
 const PULSE: Duration = Duration::from_millis(200);
@@ -51,6 +53,7 @@ pub struct Upstream {
     queries: Arc<Semaphore>,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
+    pub(crate) signed_reads: SignedReads,
     copies: Serial<Vec<u8>>,
     record_connections: Turns,
     pulse: watch::Receiver<Option<Pulse>>,
@@ -91,6 +94,7 @@ impl Upstream {
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
+            signed_reads: SignedReads::new(),
             copies: Serial::new(),
             record_connections: Turns::new(RECORD_CONNECTIONS_MAX),
             _listening: AbortOnDropHandle::new(tokio::spawn(listen(
@@ -112,13 +116,15 @@ impl Upstream {
     }
 
     /// Has the leader run a command that took `bytes` to send. `Unavailable` leaves the outcome
-    /// open, and any other refusal means that this copy never entered the log.
+    /// open, and any other refusal means that this copy never entered the log. With an `encoding`,
+    /// the leader signs the receipt.
     pub async fn submit(
         &self,
         command: Verified,
         bytes: usize,
+        encoding: Option<Encoding>,
         quota: &Quota,
-    ) -> Result<Receipt, Refusal> {
+    ) -> Result<Forwarded, Refusal> {
         let _room =
             quota.take(CommandKind::of(&command.command().action), bytes).inspect_err(|_| {
                 if let Some(order) = ShedOrder::of(command.command()) {
@@ -126,7 +132,7 @@ impl Upstream {
                 }
             })?;
         let start = Instant::now();
-        let receipt = self.leader.forward_command(command.into_signed()).await;
+        let receipt = self.leader.forward_command_as(command.into_signed(), encoding).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());
         receipt
     }
@@ -151,9 +157,17 @@ impl Upstream {
     ) -> Result<T, Refusal> {
         let key = is_long_list(&query).then(|| encode(&query));
         let answer = self.query_shared(query, consistency).await?;
-        let Some(key) = key else { return Ok(copy(answer)) };
-        let copied = self.copies.run(key, || copy(answer));
-        timeout(PATIENCE, copied).await.map_err(|_| Refusal::Overloaded)
+        self.copy_in_turn(key, || copy(answer)).await
+    }
+
+    /// Waits for others who copy the long list with this `key`, if it is one.
+    pub(crate) async fn copy_in_turn<T>(
+        &self,
+        key: Option<Vec<u8>>,
+        copy: impl FnOnce() -> T,
+    ) -> Result<T, Refusal> {
+        let Some(key) = key else { return Ok(copy()) };
+        timeout(PATIENCE, self.copies.run(key, copy)).await.map_err(|_| Refusal::Overloaded)
     }
 
     /// The same without a copy. However many ask for one long list, the follower builds it once at
@@ -163,9 +177,7 @@ impl Upstream {
         query: Query,
         consistency: Consistency,
     ) -> Result<Arc<At<View>>, Refusal> {
-        if !is_long_list(&query)
-            && !matches!(query, Query::Listings | Query::Supply | Query::Margin { .. })
-        {
+        if !is_shared(&query) {
             return self.clone().ask(query, consistency).await;
         }
         let key = encode(&(&query, consistency));
@@ -178,22 +190,33 @@ impl Upstream {
         query: Query,
         consistency: Consistency,
     ) -> Result<Arc<At<View>>, Refusal> {
-        let start = Instant::now();
-        let turn = turn(&self.queries).await?;
-        to_its_end(async move {
-            let replica = match consistency {
-                Consistency::Linearizable => &self.follower,
-                Consistency::Committed => &self.survivor,
-            };
-            let response = replica.forward(&Request::Query { query, consistency }).await;
-            drop(turn);
-            self.metrics.queries.observe(start.elapsed().as_secs_f64());
-            match response {
-                Response::View { at, view } => Ok(Arc::new(At { at, value: view })),
-                other => Err(refusal_in(other)),
-            }
+        match self.read(consistency, Request::Query { query, consistency }).await? {
+            Response::View { at, view } => Ok(Arc::new(At { at, value: view })),
+            other => Err(refusal_in(other)),
+        }
+    }
+
+    /// Sends a `request` for a read of this `consistency`, in its turn.
+    pub(crate) fn read(
+        self: Arc<Self>,
+        consistency: Consistency,
+        request: Request,
+    ) -> BoxFuture<'static, Result<Response, Refusal>> {
+        Box::pin(async move {
+            let start = Instant::now();
+            let turn = turn(&self.queries).await?;
+            to_its_end(async move {
+                let replica = match consistency {
+                    Consistency::Linearizable => &self.follower,
+                    Consistency::Committed => &self.survivor,
+                };
+                let response = replica.forward(&request).await;
+                drop(turn);
+                self.metrics.queries.observe(start.elapsed().as_secs_f64());
+                Ok(response)
+            })
+            .await
         })
-        .await
     }
 
     /// Part of the certified state, unchecked. Callers who wait together for the same share one answer.
@@ -349,7 +372,12 @@ fn misfit() -> Refusal {
     Refusal::unavailable("a replica's answer did not fit the question")
 }
 
-fn is_long_list(query: &Query) -> bool {
+/// Whether callers who wait together share one answer.
+pub(crate) fn is_shared(query: &Query) -> bool {
+    is_long_list(query) || matches!(query, Query::Listings | Query::Supply | Query::Margin { .. })
+}
+
+pub(crate) fn is_long_list(query: &Query) -> bool {
     use Query::{Account, Book, Claims, Holdings, Liens};
     matches!(query, Account { .. } | Holdings { .. } | Book { .. } | Claims { .. } | Liens { .. })
 }

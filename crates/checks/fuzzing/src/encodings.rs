@@ -62,6 +62,7 @@ fn commands() -> Vec<Signed> {
 pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     let mut venue = Pair::trading().venue;
     let (orders, replica) = (vec![unsent_order()], signer(LONG));
+    let question = Question::of_replicas(Encoding::Json, Hash([1; 32]));
     let requests = (commands().into_iter().map(Request::Submit))
         .chain(honest_proofs().iter().cloned().map(Request::Deliver))
         .chain([
@@ -73,6 +74,7 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
                 replicas: vec![replica.public()],
             },
             Request::Revoked { orders: orders.clone() },
+            Request::Read(question.clone()),
         ])
         .chain(
             queries()
@@ -84,8 +86,12 @@ pub(crate) fn stream_examples() -> Vec<Vec<u8>> {
     let commands = vec![venue.sign(signer(LONG), trade(Side::Buy, 1))];
     let (effects, at) = (venue.commit(vec![], commands.clone()), venue.now);
     let views = queries().into_iter().filter_map(|query| venue.ledger.query(&query).ok());
+    let origin = (venue.ledger.gate().deployment, LedgerId::VENUE);
+    let signed = question.answer(origin, at, Err(Refusal::NotAllowed), replica);
     let responses = views.map(|view| Response::View { at, view }).chain([
         Response::Receipt(effects.receipts[0].clone()),
+        Response::SignedReceipt(LastAnswer::default().abridge(signed.clone())),
+        Response::SignedAnswer(signed),
         Response::Update { sequence: 1, at, events: effects.events.clone() },
         Response::Revoked(SignedRevocations::sign_all(
             venue.ledger.gate().deployment,

@@ -8,6 +8,7 @@
 
 mod activation;
 mod address;
+mod answer;
 mod attested;
 mod basis;
 mod batch;
@@ -22,6 +23,7 @@ mod deployment;
 mod event;
 mod fees;
 mod figures;
+mod hash_tree;
 mod id;
 mod keeper;
 mod listing;
@@ -57,6 +59,7 @@ mod view;
 
 pub use activation::*;
 pub use address::*;
+pub use answer::*;
 pub use attested::*;
 pub use basis::*;
 pub use batch::*;
@@ -71,6 +74,7 @@ pub use deployment::*;
 pub use event::*;
 pub use fees::*;
 pub use figures::*;
+pub use hash_tree::{HashTree, PATH_HASHES_MAX};
 pub use id::*;
 pub use keeper::*;
 pub use listing::*;

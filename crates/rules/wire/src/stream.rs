@@ -148,6 +148,12 @@ pub enum Request {
     /// To a gateway, at the venue. It revokes these orders by their secrets, and answers as `Revoked` is
     /// answered. One of these `replicas` signs, if any still serves.
     RevokeOwn { orders: Vec<CommandId>, secrets: Vec<OrderSecret>, replicas: Vec<Key> },
+    /// `Submit`, answered by `SignedReceipt`. A gateway may answer a resend with a plain `Receipt`.
+    SubmitForSignature { signed: Signed, encoding: Encoding },
+    /// Answered by `SignedAnswer`. In Borsh its body is a `View` or a `Refused`, as a whole response.
+    Read(Question),
+    /// To a gateway. Answered by `Replicas`.
+    Replicas { challenge: Hash },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -248,6 +254,10 @@ pub enum Response {
     Revoked(Vec<SignedRevocations>),
     /// The newest version of the rules that the replica can run.
     Supported(u16),
+    /// A [`LastAnswer`] that has seen the connection's earlier ones completes it.
+    SignedReceipt(AbridgedAnswer),
+    SignedAnswer(SignedAnswer),
+    Replicas(ReplicaEvidence),
 }
 
 impl Response {

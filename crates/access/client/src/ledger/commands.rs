@@ -47,13 +47,31 @@ fn is_too_new(action: &Action, refusal: &Refusal) -> bool {
     }
 }
 
-/// The encoded request that submits a command, and that command again.
-fn encode_submission(mut signed: Box<Signed>) -> (Vec<u8>, Box<Signed>) {
-    let request = Request::Submit(*signed);
+/// The encoded request that submits a command, and that command again. With an `encoding`, it asks
+/// for a signed receipt.
+fn encode_submission(
+    mut signed: Box<Signed>,
+    encoding: Option<Encoding>,
+) -> (Vec<u8>, Box<Signed>) {
+    let request = match encoding {
+        Some(encoding) => Request::SubmitForSignature { signed: *signed, encoding },
+        None => Request::Submit(*signed),
+    };
     let encoded = encode(&request);
-    let Request::Submit(command) = request else { unreachable!("it was made above") };
+    let (Request::Submit(command) | Request::SubmitForSignature { signed: command, .. }) = request
+    else {
+        unreachable!("it was made above")
+    };
     *signed = command;
     (encoded, signed)
+}
+
+/// What became of a command that was passed on for someone else.
+#[derive(Debug)]
+pub enum Forwarded {
+    Receipt(Receipt),
+    /// A receipt under a replica's signature, unchecked.
+    Signed(SignedAnswer),
 }
 
 impl Ledger {
@@ -106,16 +124,36 @@ impl Ledger {
     /// Passes on someone else's command, in order with their others. Whenever it may have run, any
     /// refusal becomes `Unavailable`, which tells them to resend.
     pub async fn forward_command(&self, signed: Signed) -> Result<Receipt, Refusal> {
-        let (request, signed) = encode_submission(signed.into());
+        match self.forward_command_as(signed, None).await? {
+            Forwarded::Receipt(receipt) => Ok(receipt),
+            Forwarded::Signed(_) => Err(Error::Protocol { expected: "a receipt" }.into_refusal()),
+        }
+    }
+
+    /// The same. With an `encoding`, the leader is asked to sign the receipt. One that had to be
+    /// looked up afterwards still comes plain.
+    pub async fn forward_command_as(
+        &self,
+        signed: Signed,
+        encoding: Option<Encoding>,
+    ) -> Result<Forwarded, Refusal> {
+        let (request, signed) = encode_submission(signed.into(), encoding);
         self.0.unsent.forget(&signed.command);
         match self.send(&signed.command, request, Holder::Stranger).await {
-            Ok(Response::Receipt(receipt)) => Ok(receipt),
+            Ok(Response::Receipt(receipt)) => Ok(Forwarded::Receipt(receipt)),
+            Ok(Response::SignedAnswer(receipt)) => Ok(Forwarded::Signed(receipt)),
             Ok(_) => Err(Error::Protocol { expected: "a receipt" }.into_refusal()),
             Err(Failure { refusal, in_doubt: true }) => {
                 Err(Refusal::unavailable(self.error(refusal)))
             }
             Err(Failure { refusal: Some(it), .. }) if is_too_new(&signed.command.action, &it) => {
-                Box::pin(self.answer_too_new(&signed.command, it)).await
+                Box::pin(self.answer_too_new(&signed.command, it)).await.map(Forwarded::Receipt)
+            }
+            // A leader of the previous release cannot read the call, and its successor will.
+            Err(Failure { refusal: refusal @ Some(Refusal::Malformed { .. }), .. })
+                if encoding.is_some() =>
+            {
+                Err(Refusal::unavailable(self.error(refusal)))
             }
             Err(Failure { refusal, in_doubt: false }) => Err(self.error(refusal).into_refusal()),
         }
@@ -150,7 +188,7 @@ impl Ledger {
     async fn settle(&self, signed: Box<Signed>, holder: Holder) -> Result<Receipt> {
         let unsent = &self.0.unsent;
         unsent.begin(&signed.command);
-        let (request, signed) = encode_submission(signed);
+        let (request, signed) = encode_submission(signed, None);
         let mut answer = self.send(&signed.command, request, holder).await;
         // Orders that expire in an overload's queues are confirmed together, as shed ones are.
         if let Some(refusal) = self.unconfirmed(&signed, &answer)
@@ -308,7 +346,7 @@ impl Ledger {
     /// The replicas' final answer to the same bytes, which those of any version can give.
     async fn second_opinion(&self, signed: &Signed) -> Option<Result<Response, Failure>> {
         timeout(CONFIRMATION_TIME_MAX, self.connection()).await.ok()?;
-        let (request, _) = encode_submission(signed.clone().into());
+        let (request, _) = encode_submission(signed.clone().into(), None);
         match self.send(&signed.command, request, Holder::Caller).await {
             Err(Failure { refusal, .. }) if refusal.as_ref().is_none_or(Refusal::is_retryable) => {
                 None

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use wire::stream::{Request, Response};
 use wire::*;
 
+pub use self::commands::Forwarded;
 use crate::backoff::Backoff;
 use crate::clock::Called;
 use crate::directory::Directory;

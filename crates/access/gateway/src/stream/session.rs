@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use client::At;
+use client::{At, Forwarded};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -17,7 +17,10 @@ use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::stream::{Call, Request, Response, Resume};
-use wire::{Refusal, SignedOutcome, SignedRevocations, Topic, View, decode};
+use wire::{
+    Encoding, LastAnswer, Refusal, ReplicaEvidence, SignedAnswer, SignedOutcome, SignedRevocations,
+    Topic, View, decode,
+};
 
 use super::relay_calls::{RelayCall, RelayCalls};
 use super::streams::{Item, Streams};
@@ -34,6 +37,8 @@ enum Answered {
     Outcome(u64, Result<Box<SignedOutcome>, Refusal>),
     Revoked(u64, Result<Vec<SignedRevocations>, Refusal>),
     Evidence(u64, Result<Bytes, Refusal>),
+    Read(u64, Result<Box<SignedAnswer>, Refusal>),
+    Replicas(u64, Result<ReplicaEvidence, Refusal>),
     Relay(Box<Result<Response, Refusal>>),
 }
 
@@ -45,6 +50,7 @@ pub(super) struct Session {
     /// Held for the large answers in `writer`.
     rooms: Vec<Room>,
     submissions: Submissions,
+    last_signed: LastAnswer,
     queries: usize,
     outcomes: usize,
     outcome_turns: Arc<Semaphore>,
@@ -74,6 +80,7 @@ impl Session {
             writer,
             permit,
             rooms: vec![],
+            last_signed: LastAnswer::default(),
             queries: 0,
             outcomes: 0,
             revocations: 0,
@@ -154,7 +161,11 @@ impl Session {
 
     fn answer_commands(&mut self, answers: Vec<CommandAnswer>) {
         for (id, receipt) in answers {
-            self.answer_or_refuse(id, receipt.map(Response::Receipt));
+            let response = receipt.map(|it| match it {
+                Forwarded::Receipt(receipt) => Response::Receipt(receipt),
+                Forwarded::Signed(it) => Response::SignedReceipt(self.last_signed.abridge(it)),
+            });
+            self.answer_or_refuse(id, response);
         }
     }
 
@@ -175,7 +186,11 @@ impl Session {
         while let Some(frame) = next {
             match decode(&frame) {
                 Ok(Call { id, request: Request::Submit(signed) }) => {
-                    let added = self.submissions.add(id, frame.len(), signed);
+                    let added = self.submissions.add(id, frame.len(), signed, None);
+                    added.unwrap_or_else(|refusal| self.refuse(id, refusal))
+                }
+                Ok(Call { id, request: Request::SubmitForSignature { signed, encoding } }) => {
+                    let added = self.submissions.add(id, frame.len(), signed, Some(encoding));
                     added.unwrap_or_else(|refusal| self.refuse(id, refusal))
                 }
                 Ok(Call { id, request }) => {
@@ -194,7 +209,7 @@ impl Session {
     fn start(&mut self, id: u64, bytes: usize, request: Request) -> Result<(), Refusal> {
         let upstream = self.upstream.clone();
         match request {
-            Request::Hello { .. } | Request::Submit(_) => {
+            Request::Hello { .. } | Request::Submit(_) | Request::SubmitForSignature { .. } => {
                 return Err(Refusal::invalid("Hello comes once, and first"));
             }
             Request::Status => self.answer(id, Response::Status(upstream.recent_status()?)),
@@ -202,6 +217,17 @@ impl Session {
                 self.queries += 1;
                 let answer = async move { upstream.query_shared(query, consistency).await };
                 self.calls.push(answer.map(move |it| Answered::Query(id, it)).boxed());
+            }
+            Request::Read(question) => {
+                self.queries += 1;
+                let answer = async move { upstream.signed_read(question, Box::new).await };
+                self.calls.push(answer.map(move |it| Answered::Read(id, it)).boxed());
+            }
+            Request::Replicas { challenge } => {
+                self.queries += 1;
+                self.permit.throttle.charge(SUBSCRIPTION_COST);
+                let answer = upstream.replica_evidence(Encoding::Borsh, challenge);
+                self.calls.push(answer.map(move |it| Answered::Replicas(id, it)).boxed());
             }
             Request::Outcome { .. } if self.outcomes == CONNECTION_OUTCOMES_MAX => {
                 return Err(Refusal::Overloaded);
@@ -322,6 +348,19 @@ impl Session {
                         }
                         Err(refusal) => self.refuse(id, refusal),
                     }
+                }
+                Answered::Read(id, answer) => {
+                    self.queries -= 1;
+                    match answer {
+                        Ok(signed) => self.write_if_room(id, signed.body.len(), |out| {
+                            Response::SignedAnswer(*signed).write(out)
+                        }),
+                        Err(refusal) => self.refuse(id, refusal),
+                    }
+                }
+                Answered::Replicas(id, answer) => {
+                    self.queries -= 1;
+                    self.answer_or_refuse(id, answer.map(Response::Replicas));
                 }
                 Answered::Outcome(id, answer) => {
                     self.outcomes -= 1;

@@ -11,12 +11,15 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use wire::stream::Response;
+use wire::{LastAnswer, SignedAnswer};
 
 use crate::limits::{UNREAD_TIME_MAX, UNSENT_BYTES_PAUSE};
 
 pub struct Outbox {
     /// Whole frames, or `None` once the connection has been cut off.
     frames: Mutex<Option<Vec<u8>>>,
+    /// Locked before `frames`, so that it sees signed receipts in the order of their frames.
+    last_signed: Mutex<LastAnswer>,
     unsent: Share,
     filled: Notify,
     drained: Notify,
@@ -26,8 +29,8 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(unsent: Share) -> Self {
         let frames = Mutex::new(Some(Vec::new()));
-        let (filled, drained, cut) = Default::default();
-        Self { frames, unsent, filled, drained, cut }
+        let (last_signed, filled, drained, cut) = Default::default();
+        Self { frames, last_signed, unsent, filled, drained, cut }
     }
 
     pub fn send(&self, id: u64, response: Response) {
@@ -35,6 +38,11 @@ impl Outbox {
             wire::append(&id, frame);
             response.write(frame);
         });
+    }
+
+    pub fn send_signed_receipt(&self, id: u64, receipt: SignedAnswer) {
+        let mut last = self.last_signed.lock();
+        self.send(id, Response::SignedReceipt(last.abridge(receipt)));
     }
 
     pub fn send_frame(&self, encode: impl FnOnce(&mut Vec<u8>)) {

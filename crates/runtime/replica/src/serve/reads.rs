@@ -14,7 +14,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use wire::stream::{Consistency, Response};
-use wire::{BlockInfo, CommandId, Query, Refusal, SignedOutcome, SignedRevocations, Topic, View};
+use wire::{
+    BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, Topic, View,
+};
 
 use super::Reply;
 use super::feeds::FeedNews;
@@ -40,9 +42,10 @@ struct Read {
     _turn: OwnedSemaphorePermit,
 }
 
-#[derive(Clone, Copy)]
 enum Purpose {
     Query,
+    /// Its answer or refusal is signed for this question.
+    Signed(Box<Question>),
     /// It starts a feed of this topic, with this sequence number.
     Snapshot(Topic, u64),
     /// It ends a resumed feed if it is refused, and otherwise sends nothing.
@@ -62,11 +65,26 @@ pub struct Reads {
 
 impl Reads {
     pub fn query(&self, reply: Reply, query: Query, how: Consistency, turn: OwnedSemaphorePermit) {
-        let queue = match how {
+        _ = self.queue(how).send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
+    }
+
+    /// `query` is what the `question` asks.
+    pub fn signed_query(
+        &self,
+        reply: Reply,
+        query: Query,
+        question: Question,
+        turn: OwnedSemaphorePermit,
+    ) {
+        let (how, purpose) = (question.consistency, Purpose::Signed(question.into()));
+        _ = self.queue(how).send(Read { reply, query, purpose, _turn: turn });
+    }
+
+    fn queue(&self, how: Consistency) -> &UnboundedSender<Read> {
+        match how {
             Consistency::Linearizable => &self.linearizable,
             Consistency::Committed => &self.committed,
-        };
-        _ = queue.send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
+        }
     }
 
     pub fn signed_outcome(&self, reply: Reply, command: CommandId, turn: OwnedSemaphorePermit) {
@@ -234,11 +252,24 @@ impl Desk {
 fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
     let mut started = vec![];
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
-        match (answer.and_then(|(at, answer)| Ok((at, answer()?))), read.purpose) {
+        let (at, answer) = match answer {
+            Ok((at, answer)) => (at, answer()),
+            Err(refusal) => {
+                read.refuse(refusal, feeds);
+                continue;
+            }
+        };
+        match (answer, &read.purpose) {
+            // A gateway must see this one, to turn to another replica.
+            (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal, feeds),
+            (answer, Purpose::Signed(question)) => {
+                let (origin, key) = (node.config.origin(), &node.config.identity);
+                read.reply.send(Response::SignedAnswer(question.answer(origin, at, answer, key)));
+            }
             (Err(refusal), _) => read.refuse(refusal, feeds),
             (Ok(_), Purpose::Check) => {}
-            (Ok((at, view)), Purpose::Query) => read.reply.send(Response::View { at, view }),
-            (Ok((at, view)), Purpose::Outcome) => {
+            (Ok(view), Purpose::Query) => read.reply.send(Response::View { at, view }),
+            (Ok(view), Purpose::Outcome) => {
                 let (Query::Outcome { command }, View::Outcome(receipt)) = (read.query, view)
                 else {
                     unreachable!("a ledger answers the query that it was asked");
@@ -249,7 +280,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                     SignedOutcome::new(&of, at.stamp, receipt.as_deref(), &config.identity);
                 read.reply.send(Response::Outcome(signed));
             }
-            (Ok((_, view)), Purpose::Revoked) => {
+            (Ok(view), Purpose::Revoked) => {
                 let View::Revoked(orders) = view else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
@@ -257,7 +288,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                 read.reply
                     .send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
             }
-            (Ok((at, view)), Purpose::Snapshot(topic, sequence)) => {
+            (Ok(view), &Purpose::Snapshot(topic, sequence)) => {
                 read.reply.send(Response::Snapshot { sequence, at, view });
                 started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
             }
@@ -271,7 +302,9 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
 impl Read {
     fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
         match self.purpose {
-            Purpose::Query | Purpose::Outcome | Purpose::Revoked => self.reply.refuse(refusal),
+            Purpose::Query | Purpose::Signed(_) | Purpose::Outcome | Purpose::Revoked => {
+                self.reply.refuse(refusal)
+            }
             _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
         }
     }

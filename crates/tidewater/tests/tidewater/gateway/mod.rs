@@ -16,6 +16,7 @@ mod orders;
 mod outcome_cases;
 mod proofs;
 mod relaying;
+mod signed_answers;
 pub mod silence;
 mod socket_commands;
 mod stopping;
