@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use http_body_util::{BodyExt, Full};
 
 use super::*;
 
@@ -42,6 +43,15 @@ fn read_in(rig: &Rig, ledger: LedgerId, request: &Value, answer: &Value) -> Valu
     checked(rig, ledger, answer, b"tidewater/read/1\0", &parts)
 }
 
+/// Sends a command with this value of the header that asks for a signature.
+async fn submit(web: &mut Web, signed: &Value, asks: &str) -> (u16, Value) {
+    let request = hyper::Request::post("/v1/commands").header("host", &web.address);
+    let request = request.header("tidewater-signed", asks).body(Full::from(signed.to_string()));
+    let response = web.ask(request.unwrap()).await;
+    let (status, body) = (response.status().as_u16(), response.collect().await.unwrap());
+    (status, serde_json::from_slice(&body.to_bytes()).unwrap())
+}
+
 #[tokio::test]
 async fn a_success_a_refusal_and_a_resend_are_signed_only_for_those_who_ask() {
     let (rig, mut web) = open().await;
@@ -49,15 +59,15 @@ async fn a_success_a_refusal_and_a_resend_are_signed_only_for_those_who_ask() {
     let lock = json!({"type": "lock", "asset": 0, "amount": "60", "life": "1day"});
     for (status, field) in [(200, "done"), (409, "error")] {
         let body = signed(&rig, &mut web, "alice", SALTMARSH, lock.clone()).await;
-        let first = web.command_with_header(&body, "true").await;
-        let again = web.command_with_header(&body, "true").await;
-        let plain = web.command_with_header(&body, "false").await;
+        let first = submit(&mut web, &body, "true").await;
+        let again = submit(&mut web, &body, "true").await;
+        let plain = submit(&mut web, &body, "false").await;
         assert_eq!((first.0, again.0, plain.0), (200, 200, status));
         let receipt = receipt_in(&rig, &body, &first.1);
         assert_eq!(receipt, receipt_in(&rig, &body, &again.1));
         assert_eq!((&receipt[field], &receipt["block"]), (&plain.1[field], &plain.1["block"]));
         assert!(receipt[field].is_object());
-        assert_eq!(web.command_with_header(&body, "yes").await.0, 400);
+        assert_eq!(submit(&mut web, &body, "yes").await.0, 400);
     }
     rig.finish().await;
 }
@@ -99,10 +109,11 @@ async fn readers_who_share_an_answer_each_have_it_signed_for_their_own_nonce() {
     let alice = rig.funded("alice", 100).await.key();
     let query = format!(r#"{{ "owner": "{alice}", "type": "holdings" }}"#);
     let read = async |number: u8| {
-        let consistency = if number % 2 == 0 { "linearizable" } else { "committed" };
+        let consistency = if number.is_multiple_of(2) { "linearizable" } else { "committed" };
         let request =
             json!({"query": query, "consistency": consistency, "nonce": Nonce([number; 16])});
-        let answer = Web::connect(&rig).await.json("POST", "/v1/ledgers/1/read", &request).await.1;
+        let answer =
+            Web::open(&web.address).await.json("POST", "/v1/ledgers/1/read", &request).await.1;
         (read_in(&rig, SALTMARSH, &request, &answer), answer["path"] != json!([]))
     };
     becomes(true, async || {
