@@ -8,6 +8,6 @@ Found by an independent test of the clients.
 
 **Fix.** The bot also adds any order that closed part of the position and that no trade has.
 
-**Cost.** Such an exit's reason is `sold_on_exchange`. An entry whose answer is lost is not covered, since it has no trade to be added to.
+**Cost.** Such an exit's reason is `sold_on_exchange`. An entry has no trade to be added to, so it has [its own fix](freqtrade-misses-an-entry-with-a-lost-answer.md).
 
 **Test.** `test_an_exit_whose_answer_is_lost_closes_the_trade` and `test_a_partial_exit_whose_answer_is_lost_shrinks_the_trade`, with the real bot.

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 import zipfile
+from datetime import UTC, datetime
 
 import pytest
 
@@ -64,3 +65,28 @@ def test_freqtrade_downloads_backtests_and_trades_at_the_leverage_asked_for(clus
             bot.terminate()
     assert [it.cost for it in trader.account().positions] == [300]
     assert (stop.order.size, stop.order.reduce_only, stop.order.trigger.type) == (3, True, "stop")
+
+
+def test_a_dry_run_counts_every_payment_whatever_its_minute(cluster, tmp_path):
+    from freqtrade.enums import CandleType, RunMode
+    from freqtrade.resolvers import ExchangeResolver
+
+    import tidewater.freqtrade  # noqa: F401
+
+    _, maker = cluster.trader(locked=100_000)
+    patiently(maker.order, orders.place(maker.market("SOL"), "buy", 500, "100.5"))
+    eventually(lambda: len([it for it in maker.funding("SOL") if it.rate]) >= 2)
+    cluster.propose("terms", "settlement_interval=1h")
+    payments = list(maker.funding("SOL"))
+
+    config = json.loads((ROOT / "python/examples/freqtrade/config.json").read_text())
+    config |= {"runmode": RunMode.DRY_RUN, "candle_type_def": CandleType.FUTURES}
+    config["exchange"]["ccxt_config"] = {"urls": {"api": cluster.url}}
+    exchange = ExchangeResolver.load_exchange(config | {"datadir": tmp_path}, validate=False)
+    exchange.reload_markets(True)
+    opened = datetime.fromtimestamp(payments[-1].stamp // 10**6 // 3_600 * 3_600, UTC)
+    counted = exchange.get_funding_fees("SOL/USD:USD", 10, False, opened)
+    limits = [exchange._get_stop_limit_rate(100, {}, side) for side in ("sell", "buy")]
+    exchange.close()
+    assert limits == pytest.approx([95, 105])
+    assert counted == pytest.approx(-10 * float(sum(it.per_contract for it in payments)), rel=0.01)

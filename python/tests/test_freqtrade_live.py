@@ -90,6 +90,14 @@ LOST = """
         api.create_order = lose_the_first_answer
 """
 LOST_ENTRY, LOST_EXIT = LOST.format(side="buy"), LOST.format(side="sell")
+CRASH_IN_ENTRY = LOST_ENTRY.replace(
+    'raise ccxt.RequestTimeout("the answer was lost")',
+    "import os, sys; os.execv(sys.executable, sys.orig_argv)",
+)
+UNSENT_ENTRY = LOST_ENTRY.replace(
+    "create(*terms, **named)",
+    'create(*terms, **named) if Path("lost").exists() else dict(side="buy", filled=1)',
+)
 
 
 @pytest.fixture(scope="module")
@@ -292,8 +300,18 @@ def test_a_partial_exit_whose_answer_is_lost_shrinks_the_trade(cluster, make_mar
         assert_closed_as_at_the_venue(record, trader, "custom_exit")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bot enters again")
-def test_an_entry_whose_answer_is_lost_is_counted(cluster, make_market, tmp_path):
+@pytest.mark.parametrize("fault", [LOST_ENTRY, CRASH_IN_ENTRY], ids=["timeout", "crash"])
+def test_an_entry_whose_answer_is_lost_is_counted(cluster, make_market, tmp_path, fault):
     market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
-    with bot_in_a_trade(market, key, trader, tmp_path, -0.5, methods=LOST_ENTRY) as record:
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5, methods=fault) as record:
         assert record()["amount"] == float(trader.account().positions[0].size)
+        assert (tmp_path / "lost").exists() and len(list(trader.fills())) == 1
+        (tmp_path / "sell").touch()
+        assert_closed_as_at_the_venue(record, trader, "custom_exit")
+
+
+def test_an_entry_that_timed_out_and_never_ran_is_made_again(cluster, make_market, tmp_path):
+    market, (key, trader) = make_market("ETH"), cluster.trader(locked=10_000)
+    with bot_in_a_trade(market, key, trader, tmp_path, -0.5, methods=UNSENT_ENTRY) as record:
+        assert record()["amount"] == float(trader.account().positions[0].size)
+        assert (tmp_path / "lost").exists() and len(list(trader.fills())) == 1

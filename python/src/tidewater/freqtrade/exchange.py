@@ -1,5 +1,7 @@
 """Tidewater as one of Freqtrade's exchanges."""
 
+import sys
+from collections import defaultdict
 from datetime import datetime
 from decimal import Decimal
 from typing import Any, ClassVar
@@ -12,6 +14,7 @@ from freqtrade.exceptions import InvalidOrderException, PricingError, TemporaryE
 from ..ccxt import structures
 from ..ccxt.errors import translated
 from ..models import PastFill
+from ..orders import STOP_SLIPPAGE
 from ..values import Json, stamp
 
 FORCED = "forced-"
@@ -36,6 +39,10 @@ class Tidewater(freqtrade.exchange.Exchange):  # type: ignore[misc]
     _supported_trading_mode_margin_pairs: ClassVar[list[Any]] = [
         (TradingMode.FUTURES, MarginMode.CROSS)
     ]
+    entry_id: str | None = None
+    """The client id for the entry that the bot has saved last."""
+    found_entry: Json | None = None
+    """An entry that has already run, which `create_order` then returns in place of a new one."""
 
     def dry_run_liquidation_price(
         self,
@@ -68,10 +75,16 @@ class Tidewater(freqtrade.exchange.Exchange):  # type: ignore[misc]
 
     def create_order(self, **terms: Any) -> Json:
         """Freqtrade counts an exit that ends at once with a part unfilled only if it `expired`."""
-        order = dict(super().create_order(**terms))
+        order = dict(self.found_entry or super().create_order(**terms))
         if terms.get("reduceOnly") and order["status"] == "canceled":
             order["status"] = "expired"
         return order
+
+    def entry_order(self, pair: str, client_id: str) -> Json | None:
+        try:
+            return dict(self._api.fetch_order(None, pair, {"clientOrderId": client_id}))
+        except ccxt.OrderNotFound:
+            return None
 
     def fetch_order(self, order_id: str, pair: str, params: Json | None = None) -> Json:
         if not order_id.startswith(FORCED):
@@ -118,6 +131,37 @@ class Tidewater(freqtrade.exchange.Exchange):  # type: ignore[misc]
             "funding", market=api._market_id(pair), **period, on_gap=api._warn_of
         )
         return float(sum(it.parsed.change for it in items))
+
+    def _get_stop_limit_rate(self, stop_price: float, order_types: Json, side: str) -> float:
+        """Freqtrade's own default of 1% would leave a stop unfilled where a liquidation fills."""
+        usual = {"stoploss_on_exchange_limit_ratio": 1 - float(STOP_SLIPPAGE)}
+        return float(super()._get_stop_limit_rate(stop_price, usual | order_types, side))
+
+    def _get_params(
+        self, side: str, ordertype: str, leverage: float, reduceOnly: bool, *rest: Any, **named: Any
+    ) -> Json:
+        params = dict(super()._get_params(side, ordertype, leverage, reduceOnly, *rest, **named))
+        if self.entry_id and not reduceOnly:
+            params["clientOrderId"] = self.entry_id
+        return params
+
+    async def _fetch_funding_rate_history(
+        self, pair: str, timeframe: str, limit: int, since_ms: int | None = None
+    ) -> list[list[float]]:
+        """The sum of the rates that were paid in each of `limit` candles, dated at its start.
+
+        Freqtrade drops a payment that is not at the start of a mark candle, and the venue pays at
+        any minute.
+        """
+        api = self._api_async
+        span = api.parse_timeframe(timeframe) * 1_000
+        if since_ms is None:
+            since_ms = api.milliseconds() - (limit - 1) * span
+        start, sums = since_ms - since_ms % span, defaultdict[int, float](float)
+        period = {"until": start + limit * span - 1}
+        for it in await api.fetch_funding_rate_history(pair, start, sys.maxsize, period):
+            sums[it["timestamp"] - it["timestamp"] % span] += it["fundingRate"]
+        return [[at, rate] for at, rate in sums.items()]
 
     def _get_funding_fees_from_exchange(self, pair: str, since: datetime) -> float:
         """With what has not yet moved to cash, and without what the fill at `since` moved."""
