@@ -7,8 +7,9 @@ from decimal import Decimal
 import ccxt
 import pytest
 
-from stand_in import clock, with_a_market
+from stand_in import clock, page, with_a_market
 from tidewater.ccxt import AsyncTidewater, Tidewater, structures
+from tidewater.ccxt.base import CALLS
 from tidewater.values import microseconds
 
 BTC = "BTC/USD:USD"
@@ -50,3 +51,43 @@ def test_an_expiry_allows_for_a_venue_whose_clock_is_ahead(action_of, gateway):
     action = action_of("create_order", BTC, "limit", "buy", 1, 1, {"goodTillDate": until * 1_000})
     lead = action["instructions"][0]["options"]["expires_at"] / 1e6 - until
     assert abs(lead - 3_600) <= time.time() - began
+
+
+@pytest.mark.parametrize("kind", [Tidewater, AsyncTidewater])
+def test_every_call_that_is_written_is_advertised(kind):
+    has = {name.lower() for name, it in kind().has.items() if it}
+    assert {it.replace("_", "") for it in CALLS} <= has
+    assert kind().has["cancelAllOrdersAfter"] and kind().has["fetchOHLCV"]
+
+
+@pytest.mark.parametrize("is_fresh", [True, False])
+def test_a_mark_in_doubt_is_not_dated_now(gateway, is_fresh):
+    class NoCandles(dict):
+        def __missing__(self, _):
+            return page()
+
+    exchange = Tidewater(with_a_market(gateway))
+    gateway.answers = NoCandles(gateway.answers)
+    gateway.answers["/v1/markets/0/book?depth=1"] = {"value": {"bids": [], "asks": []}}
+    gateway.answers["/v1/listings"]["value"]["markets"][0]["fresh"] = is_fresh
+    for it in (exchange.fetch_ticker(BTC), exchange.fetch_funding_rate(BTC)):
+        assert (it["markPrice"], it["info"]["mark"]) == (100 if is_fresh else None, "100")
+    exchange.close()
+
+
+@pytest.mark.parametrize(
+    ("params", "slippage"),
+    [
+        ({}, "0.01"),
+        ({"takeProfitPrice": 110}, "0.01"),
+        ({"triggerPrice": 110}, "0.01"),
+        ({"triggerPrice": 90}, "0.05"),
+        ({"stopLossPrice": 90}, "0.05"),
+        ({"stopPrice": 90}, "0.05"),
+        ({"trailingPercent": 2}, "0.05"),
+        ({"stopLossPrice": 90, "slippage": 0}, "0"),
+    ],
+)
+def test_a_stop_may_slip_as_far_as_a_liquidation(action_of, params, slippage):
+    action = action_of("create_order", BTC, "market", "sell", 1, None, params)
+    assert action["instructions"][0]["order"]["kind"]["slippage"] == slippage

@@ -20,7 +20,11 @@ import { Choice, Field, Figures, Panel } from "./parts.js";
 const TYPES = { market: "Market", limit: "Limit", stop: "Stop", take_profit: "Take profit" };
 const SIDES = { buy: "Buy", sell: "Sell" };
 /** A stop is for a fast market, so it may go further from the mark than other market orders. */
-const SLIPPAGE = { market: "0.01", take_profit: "0.01", stop: "0.05" };
+const SLIPPAGE = {
+  market: orders.MARKET_SLIPPAGE,
+  take_profit: orders.MARKET_SLIPPAGE,
+  stop: orders.STOP_SLIPPAGE,
+};
 
 type Order = NewOrder & OrderOptions;
 

@@ -1,6 +1,7 @@
 /** Instructions for `Client.order` and `Client.trade`. A market is an id from `Client.market`. */
 
 import type {
+  Bracket,
   GroupId,
   Instruction,
   MarketId,
@@ -18,6 +19,10 @@ import type {
 
 type Extras = Pick<NewOrder, "reduce_only" | "trigger" | "client_id"> & OrderOptions;
 type LimitType = "limit" | "post_only" | "immediate_or_cancel";
+
+export const MARKET_SLIPPAGE = "0.01";
+/** The default band, which is all that a liquidation accepts. A tighter stop could lose to one. */
+export const STOP_SLIPPAGE = "0.05";
 
 /** Any order. Without options it takes the form that every version of the rules accepts. */
 export function place({
@@ -43,14 +48,21 @@ export function limit(
   return place({ market, side, size, kind: { type, price }, ...extras });
 }
 
-/** Trades at once, at most the fraction `slippage` away from the mark. */
+/** Trades at once, at most the fraction `slippage` from the mark: 5% for a stop or a trail, or else 1%. */
 export function market(
   market: MarketId,
   side: Side,
   size: Size,
-  { slippage = "0.01", ...extras }: Extras & { slippage?: Rate } = {},
+  { slippage, ...extras }: Extras & { slippage?: Rate } = {},
 ): Instruction {
+  const isStop = extras.trigger?.type === "stop" || extras.trail != null;
+  slippage ??= isStop ? STOP_SLIPPAGE : MARKET_SLIPPAGE;
   return place({ market, side, size, kind: { type: "market", slippage }, ...extras });
+}
+
+/** An order's `bracket`: the marks at which to close what it opens. */
+export function bracket({ slippage = STOP_SLIPPAGE, ...marks }: Partial<Bracket>): Bracket {
+  return { ...marks, slippage };
 }
 
 /** Changes what is given. `total` counts what has filled, so a fill on the way adds nothing. */

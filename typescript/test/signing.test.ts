@@ -77,3 +77,18 @@ test("a mistyped address is refused", async () => {
   assert.equal(await publicKey(` ${address.toUpperCase()}\n`), signer);
   await assert.rejects(publicKey(address.replace("d7", "7d")), /checksum/);
 });
+
+test("a stop may slip as far as a liquidation", () => {
+  const slippageOf = (extras: Parameters<typeof orders.market>[3]) => {
+    const instruction = orders.market(0, "sell", "1", extras) as { order: { kind: object } };
+    return "slippage" in instruction.order.kind && instruction.order.kind.slippage;
+  };
+  const [stop, profit] = (["stop", "take_profit"] as const).map((type) => ({
+    trigger: { type, mark: "9" },
+  }));
+  assert.deepEqual(
+    [{}, profit, stop, { trail: "0.02" }, { ...stop, slippage: "0" }].map(slippageOf),
+    ["0.01", "0.01", "0.05", "0.05", "0"],
+  );
+  assert.equal(orders.bracket({ stop_loss: "9" }).slippage, "0.05");
+});

@@ -17,6 +17,10 @@ from .values import (
 
 Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
+MARKET_SLIPPAGE = "0.01"
+STOP_SLIPPAGE = "0.05"
+"""The default band, which is all that a liquidation accepts. A tighter stop could lose to one."""
+
 
 def place(
     market: Market | int,
@@ -25,7 +29,7 @@ def place(
     price: Number | None = None,
     *,
     kind: Kind = "limit",
-    slippage: Number = "0.01",
+    slippage: Number | None = None,
     reduce_only: bool = False,
     stop: Number | None = None,
     take_profit: Number | None = None,
@@ -38,7 +42,8 @@ def place(
     """An order at `price`, or without one a market order at most `slippage` from the mark.
 
     `stop` and `take_profit` hold back this order, while a `bracket` closes what it opens. `trail`
-    makes a market order a stop that follows the best mark, at that share of it.
+    makes a market order a stop that follows the best mark, at that share of it. `slippage` is 5%
+    for a stop or a trail, and otherwise 1%.
     """
     if kind not in get_args(Kind):
         raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(get_args(Kind))}")
@@ -48,6 +53,8 @@ def place(
     triggers = [{"type": k, "mark": decimal_text(v)} for k, v in marks.items() if v is not None]
     if len(triggers) > 1:
         raise ValueError("an order has a stop or a take-profit, not both; place two")
+    if slippage is None:
+        slippage = MARKET_SLIPPAGE if stop is None and trail is None else STOP_SLIPPAGE
     order = {
         "market": _market_id(market),
         "side": side,
@@ -71,7 +78,10 @@ def place(
 
 
 def bracket(
-    *, take_profit: Number | None = None, stop_loss: Number | None = None, slippage: Number = "0.05"
+    *,
+    take_profit: Number | None = None,
+    stop_loss: Number | None = None,
+    slippage: Number = STOP_SLIPPAGE,
 ) -> Json:
     """For `place`: the marks at which to close what it opens, at most `slippage` from the mark."""
     marks = {"take_profit": _optional_text(take_profit), "stop_loss": _optional_text(stop_loss)}

@@ -78,10 +78,15 @@ _INHERITED = (
 )
 
 
+def _camel_case(name: str) -> str:
+    first, *rest = name.split("_")
+    return first + "".join("OHLCV" if it == "ohlcv" else it.title() for it in rest)
+
+
 def description(usual: Json) -> Json:
     """CCXT's `usual` description of an exchange, as it is for this one."""
-    written = {name.replace("_", "") for name in CALLS}
-    has = {name: name.lower() in written or name in _INHERITED for name in usual["has"]}
+    offered = [*map(_camel_case, CALLS), *_INHERITED]
+    has = dict.fromkeys(usual["has"], False) | dict.fromkeys(offered, True)
     return {
         **usual,
         "id": "tidewater",
@@ -218,7 +223,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         return {
             **structures.info(listed),
             **self._now(symbol),
-            "markPrice": structures.number(listed.mark),
+            "markPrice": structures.number(structures.live_mark(listed)),
             "fundingRate": structures.rate_for(listed.funding_rate, interval),
             "fundingTimestamp": listings.next_settlement and listings.next_settlement // 1_000,
             "interval": f"{interval / timedelta(hours=1):g}h",

@@ -308,7 +308,7 @@ class Tidewater(MarketData):
                 "kind": given.kind(left),
                 **given.order_options(left),
                 "client_id": given.client_id(left),
-                "slippage": self.number_to_string(left.pop("slippage", 0.01)),
+                "slippage": self.number_to_string(left.pop("slippage", None)),
                 **self._trigger(symbol, side, left),
             }
         if "expires_at" in options:

@@ -38,6 +38,11 @@ def rate_for(rate: Decimal, span: timedelta) -> float:
     return float(rate) * (span / RATE_PERIOD)
 
 
+def live_mark(listed: models.ListedMarket) -> Decimal | None:
+    """CCXT dates a mark by the time of the read, so one that the venue doubts is left out."""
+    return listed.mark if listed.fresh else None
+
+
 def symbol(market: models.Market) -> str:
     return f"{market.name}/{QUOTE}:{QUOTE}"
 
@@ -96,7 +101,7 @@ def ticker(listed: models.ListedMarket, book: models.Book, day: list[models.Cand
     """`day` is newest first."""
     fields = {
         **info(listed),
-        "markPrice": number(listed.mark),
+        "markPrice": number(live_mark(listed)),
         "baseVolume": float(sum(it.volume for it in day)),
         "quoteVolume": float(sum(it.notional for it in day)),
     }

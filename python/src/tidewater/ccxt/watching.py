@@ -232,7 +232,8 @@ def _mark(exchange: BlockingCopy, symbol: str) -> Source:
 
     async def fold(item: Snapshot | Update) -> Changes:
         if isinstance(item, Snapshot):
-            marks = [models.ListedMarket.model_validate(item.value["markets"][id]).mark]
+            listed = models.ListedMarket.model_validate(item.value["markets"][id])
+            marks = [structures.live_mark(listed)]
         else:
             reports = (it.markets for it in item.parsed if isinstance(it, events.Prices))
             marks = [it.price for prices in reports for it in prices if it.market == id]
