@@ -39,7 +39,11 @@ async def repeat(count: int, call: Callable[[], Awaitable[object]]) -> None:
 async def fill_history(url: str, folder: Path, liens: int, fills: int) -> str:
     """Gives the owner liens of 2 SALT each and a debt of fees, and returns its last lien."""
     keys = [SecretKey.read(folder / name) for name in ("trader.key", "other.key")]
-    async with AsyncClient(url, keys[0]) as owner, AsyncClient(url, keys[1]) as other:
+    file = folder / "tidewater-data/deployment.toml"
+    async with (
+        AsyncClient(url, keys[0], deployment=file) as owner,
+        AsyncClient(url, keys[1], deployment=file) as other,
+    ):
         await other.wait_for_credit(await other.lock("SALT", 1_000_000, "24h"))
         await repeat(liens - 1, lambda: owner.lock("SALT", 2, "2h"))
         last = await owner.lock("SALT", 2, "2h")

@@ -1,5 +1,6 @@
 """Times the Python client against a cluster that `tidewater up` started, and checks its answers.
 
+export TIDEWATER_DEPLOYMENT=tidewater-data/deployment.toml
 python python/bench.py http://127.0.0.1:8080 tidewater-data/keys/issuer-SALT.key
 """
 

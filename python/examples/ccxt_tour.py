@@ -1,6 +1,6 @@
 """Trades a little, with nothing but CCXT's unified calls.
 
-usage: ccxt_tour.py GATEWAY KEY_FILE [SYMBOL]
+usage: TIDEWATER_DEPLOYMENT=deployment.toml ccxt_tour.py GATEWAY KEY_FILE [SYMBOL]
 """
 
 import sys

@@ -1,5 +1,6 @@
 """Quotes both sides of one market around the mark, and leans against its own position.
 
+    export TIDEWATER_DEPLOYMENT=tidewater-data/deployment.toml
     python market_maker.py http://127.0.0.1:8080 maker.key BTC --dollars 1000
 
 The key needs margin first. If this program dies, the dead-man's switch cancels the account's orders
@@ -74,7 +75,7 @@ if __name__ == "__main__":
     parser.add_argument("gateway")
     parser.add_argument("key", help="a key file")
     parser.add_argument("market")
-    parser.add_argument("--deployment", help="the deployment file, to check the gateway against")
+    parser.add_argument("--deployment", help="in place of $TIDEWATER_DEPLOYMENT")
     parser.add_argument("--dollars", type=Decimal, default="1000", help="the size of each quote")
     parser.add_argument("--spread", type=Decimal, default="0.002", help="as a fraction of the mark")
     parser.add_argument("--rounds", type=int, help="stop after this many price updates")

@@ -87,7 +87,8 @@ class Cluster:
         self.oracle = threading.Thread(target=self.report)
 
     def client(self, key=None, **options):
-        self.clients.append(Client(self.url, key, **{"patience": 120, **options}))
+        usual = {"patience": 120, "deployment": self.folder / "deployment.toml"}
+        self.clients.append(Client(self.url, key, **usual | options))
         return self.clients[-1]
 
     def mint(self, asset, to, amount):
@@ -208,8 +209,18 @@ def steady_cluster(tmp_path_factory):
 
 @pytest.fixture(scope="session", autouse=True)
 def state_folder(tmp_path_factory):
-    """Keeps gateways' links to their deployment files out of the home folder."""
+    """Keeps what commands remember out of the home folder."""
     os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
+@pytest.fixture(autouse=True)
+def environment(request, monkeypatch):
+    """A client that is given no `deployment` has its test's cluster's, or trusts a stand-in."""
+    monkeypatch.delenv("TIDEWATER_DEPLOYMENT", raising=False)
+    monkeypatch.setenv("TIDEWATER_TRUSTS_GATEWAY", "1")
+    if "cluster" in request.fixturenames:
+        folder = request.getfixturevalue("cluster").folder
+        monkeypatch.setenv("TIDEWATER_DEPLOYMENT", str(folder / "deployment.toml"))
 
 
 @pytest.fixture(scope="session")

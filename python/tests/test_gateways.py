@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import suppress
 
+import ccxt
 import pytest
 import trustme
 
@@ -34,6 +35,7 @@ from tidewater import (
     orders,
     transport,
 )
+from tidewater.ccxt import Tidewater
 from tidewater.models import Gap
 
 
@@ -232,38 +234,42 @@ def refused(code, **fields):
     return 409, {}, json.dumps({"error": {"code": code}, "retry": "no", **fields}).encode()
 
 
-def test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees(start_gateway):
-    liar, second = start_gateway(), start_gateway()
-    liar.answers["/v1/commands"] = refused("funds_short", block=7)
-
-    def transfer():
-        with Client([liar.url, second.url], KEY, deadline="60s") as client:
-            client.transfer("SALT", BOB, 7)
-
-    transfer()
-    assert len(liar.commands) == 1 and second.commands == liar.commands
-    for unsure in ((503, {}, b""), refused("other_site")):
-        second.answers["/v1/commands"] = unsure
-        with pytest.raises(OutcomeUnknown, match="no other gateway confirms"):
-            transfer()
-    second.answers["/v1/commands"] = liar.answers["/v1/commands"]
-    with pytest.raises(Refused, match="funds_short"):
-        transfer()
-
-
-def test_a_lone_gateways_false_refusal_is_not_believed(start_gateway):
+def test_a_false_refusal_is_believed_only_on_trust(start_gateway, file):
     authority, tls = trustme.CA(), ssl.create_default_context()
     serving = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     authority.configure_trust(tls)
     authority.issue_cert("127.0.0.1").configure_cert(serving)
-    liar = start_gateway(serving)
-    liar.answers["/v1/commands"] = refused("funds_short", block=7)
-    for options in ({}, {"deployment": ID}):
-        client = Client(liar.url, KEY, tls=tls, **options)
-        with client, pytest.raises(OutcomeUnknown, match=r"funds_short.*`deployment` file"):
-            client.transfer("SALT", BOB, 7)
-    with Client(liar.url, KEY, tls=tls, trusts_gateway=True) as client, pytest.raises(Refused):
+    liars = [start_gateway(serving), start_gateway()]
+    for it in liars:
+        it.answers["/v1/commands"] = it.answers["/v1/ledgers/1/outcome"] = refused("funds_short")
+    urls = [it.url for it in liars]
+    client = Client(urls, KEY, tls=tls, deployment=file)
+    with client, pytest.raises(OutcomeUnknown, match="funds_short"):
         client.transfer("SALT", BOB, 7)
+    with Client(urls, KEY, tls=tls, trusts_gateway=True) as client, pytest.raises(Refused):
+        client.transfer("SALT", BOB, 7)
+
+
+def test_a_client_needs_the_deployment_or_a_choice_to_trust(gateway, file, monkeypatch):
+    def asset_signed(**options):
+        with Client(gateway.url, KEY, **options) as client:
+            client.transfer("SALT", BOB, 7)
+        return gateway.commands.pop()["action"]["asset"]
+
+    by_file, by_gateway = 0, 1
+    assert asset_signed() == by_gateway
+    with pytest.raises(ValueError, match="TIDEWATER_DEPLOYMENT"):
+        Client(gateway.url, KEY, trusts_gateway=False)
+    for not_chosen in ("", "0"):
+        monkeypatch.setenv("TIDEWATER_TRUSTS_GATEWAY", not_chosen)
+        for key, options in ((KEY, {}), (None, {}), (KEY, {"deployment": ID})):
+            with pytest.raises(ValueError, match="TIDEWATER_DEPLOYMENT.*TIDEWATER_TRUSTS_GATEWAY"):
+                Client(gateway.url, key, **options)
+    with pytest.raises(ccxt.BadRequest, match="TIDEWATER_DEPLOYMENT"):
+        Tidewater({"urls": {"api": gateway.url}}).load_markets()
+    assert asset_signed(trusts_gateway=True) == by_gateway
+    monkeypatch.setenv("TIDEWATER_DEPLOYMENT", str(file))
+    assert asset_signed() == by_file
 
 
 @pytest.mark.parametrize("code", ["history_damaged", "unknown_ledger"])
@@ -321,26 +327,22 @@ def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
             call(client)
 
 
-def test_a_lone_local_gateways_false_refusal_is_not_believed(gateway):
-    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
-    with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
-        client.transfer("SALT", BOB, 7)
-
-
-def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway):
+def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway, file):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(liar)
+    liar.answers["/v1/ledgers/0/outcome"] = 503, {}, b""
     filled = {"type": "placed", "order": 7, "filled": "1"}
     honest.answers["/v1/commands"] = {"done": {"results": [filled]}}
-    with Client([liar.url, honest.url], KEY) as client:
+    with Client([liar.url, honest.url], KEY, deployment=file) as client:
         assert client.order(orders.place(0, "buy", 1)).filled == 1
 
 
-def test_a_false_refusal_of_an_order_is_not_believed(start_gateway):
+def test_a_false_refusal_of_an_order_is_not_believed(start_gateway, file):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(honest)
     liar.answers["/v1/commands"] = refused("deadline_passed", block=7)
-    with Client([liar.url, honest.url], KEY) as client, suppress(Refused):
+    liar.answers["/v1/ledgers/0/outcome"] = 503, {}, b""
+    with Client([liar.url, honest.url], KEY, deployment=file) as client, suppress(Refused):
         client.order(orders.place(0, "buy", 1, 1))
     assert honest.commands == liar.commands
 

@@ -40,9 +40,8 @@ class Liar(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture(params=["file", "fingerprint", "neither"])
+@pytest.fixture(params=["file", "fingerprint", "environment"])
 def behind_liar(request, cluster):
-    """With neither, the client finds the file that this user's gateway was started with."""
     given = {"file": cluster.folder / "deployment.toml", "fingerprint": cluster.fingerprint()}
     server = ThreadingHTTPServer(("127.0.0.1", 0), Liar)
     server.gateway = cluster.url

@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import pytest
 
 from conftest import PROGRAM, ROOT, Cluster, eventually, patiently
+from stand_in import ID
 from tidewater import FalseAnswer, SecretKey, orders
 from tidewater.deployment import Deployment
 from tidewater.proofs import Report, reads, verify_statement
@@ -214,7 +215,7 @@ def test_proven_reads_agree_with_the_ledgers_and_show_absence(cluster: Cluster) 
     )
     assert report.account and report.account.key == key.public
     with pytest.raises(ValueError, match="deployment"):
-        client.proven_account()
+        cluster.client(key, deployment=ID, trusts_gateway=True).proven_account()
 
 
 def test_a_gateway_cannot_change_a_proof_or_replay_one(cluster: Cluster, monkeypatch) -> None:

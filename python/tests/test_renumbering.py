@@ -99,6 +99,17 @@ def test_a_number_that_was_listed_after_the_last_read_keeps_its_meaning(gateway,
             client.order(orders.place(2, "buy", 1, 1))
 
 
+def test_a_market_that_another_client_has_just_found_is_not_called_unlisted(
+    gateway, settings, monkeypatch
+):
+    monkeypatch.setattr(directory, "KEPT_SECONDS", 600)
+    with Client(gateway.url, KEY) as client, Client(gateway.url) as reader:
+        client.listings()
+        list_later(gateway, "DOGE")
+        client.order(orders.place(reader.market("DOGE"), "buy", 1, 1))
+    assert ordered(gateway) == [1]
+
+
 def test_a_founding_market_costs_no_further_read(gateway, settings):
     with Client(gateway.url, KEY) as client:
         for _ in range(3):

@@ -2,6 +2,7 @@
 
 import json
 import time
+import tomllib
 from urllib.request import urlopen
 
 import pytest
@@ -58,5 +59,7 @@ def test_the_receipt_names_a_number_that_is_not_listed(cluster):
             at = json.load(answer)["at"]
         echo = {"term": at["term"], "stamp": at["stamp"]}
         report |= {"type": "timed_report", "echo": echo, "clock": time.time_ns() // 1_000}
-        done = cluster.client(cluster.key("reporter-0")).execute(0, report)
+        id = tomllib.loads((cluster.folder / "deployment.toml").read_text())["id"]
+        reporter = cluster.client(cluster.key("reporter-0"), deployment=id, trusts_gateway=True)
+        done = reporter.execute(0, report)
     assert done == {"type": "partly_reported", "skipped": [{"type": "market", "market": 999}]}

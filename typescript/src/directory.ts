@@ -1,9 +1,8 @@
 /** What names mean: by the deployment file, and by the gateway only if that is trusted. */
 
-import { deploymentBytes } from "./encoding.js";
 import { FalseAnswer, Refused } from "./errors.js";
+import { fileWith, withListings } from "./fingerprints.js";
 import { type Gateways, body } from "./gateways.js";
-import { sha256 } from "./keys.js";
 import type { Action, AssetName, Deployment, LedgerId, Listings } from "./schema.js";
 import { SharedReads } from "./time.js";
 
@@ -40,17 +39,23 @@ export class Directory {
     fingerprint: string | undefined,
     trustsGateway: boolean,
   ): Promise<Directory> {
-    const matches = async (copy: Deployment) =>
-      fingerprint === undefined ||
-      (await sha256(deploymentBytes(copy))) === fingerprint.trim().toLowerCase();
+    const find = async (url: string, copy: Deployment) => {
+      if (fingerprint === undefined) return copy;
+      // The gateway's file may be from before the listings that the fingerprint covers.
+      const listings = async () => (await body(gateways.only(url).GET("/v1/listings"))).value;
+      return (
+        (await fileWith(fingerprint, copy)) ??
+        fileWith(fingerprint, withListings(copy, await listings()))
+      );
+    };
     const read = async (url: string) => {
       const copy = await body(gateways.only(url).GET("/v1/deployment"));
-      if (await matches(copy).catch(() => false))
-        return new Directory(gateways, copy, trustsGateway);
+      const file = await find(url, copy).catch(() => undefined);
+      if (file) return new Directory(gateways, file, trustsGateway);
       gateways.leave(url);
       throw new FalseAnswer(
         `no gateway has a deployment file with the fingerprint ${fingerprint}; ` +
-          "if the file has been refreshed, ask its operators for the new one",
+          "if a replica has been replaced, ask the operators for the new one",
       );
     };
     return gateways.ask(read, (error) => error instanceof FalseAnswer);

@@ -292,3 +292,11 @@ const deployment: Encoder<api.Deployment> = ({ added_links = [], later = {}, ...
 export function deploymentBytes(value: api.Deployment): Bytes {
   return encode("tidewater/deployment/1", deployment, value);
 }
+
+/** What a later listing adds to the end of `deploymentBytes`. */
+export function laterNameBytes(kind: string, name: api.MarketName | api.AssetName): Bytes {
+  const out: number[] = [];
+  if ("ledger" in name) laterAsset({ ...name, kind }, out);
+  else laterMarket({ ...name, kind }, out);
+  return new Uint8Array(out);
+}

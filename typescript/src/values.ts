@@ -53,3 +53,9 @@ export function fromHex(text: string, length: number): Bytes {
 export function toHex(bytes: Bytes | ArrayBuffer): string {
   return Array.from(new Uint8Array(bytes), (it) => it.toString(16).padStart(2, "0")).join("");
 }
+
+export function joined(parts: Uint8Array[]): Bytes {
+  const all = new Uint8Array(parts.reduce((sum, it) => sum + it.length, 0));
+  parts.reduce((at, it) => (all.set(it, at), at + it.length), 0);
+  return all;
+}

@@ -134,6 +134,29 @@ test("a gateway with an old file is no false answer while another restarts", asy
   assert.equal(client.market("GOLD"), 1);
 });
 
+test("no listing and no added ledger outdates a fingerprint", async (context) => {
+  const gateway = new StandIn();
+  gateway.file = (whole) => ({
+    ...whole,
+    ledger: [...whole.ledger, { ...whole.ledger[0]!, name: "added" }],
+    added_links: [whole.ledger[0]!.link_keys],
+    later: {
+      market: Array.from({ length: 200 }, (_, n) => ({ id: n + 1, name: n ? `M${n}` : "GOLD" })),
+      asset: [{ id: 0, name: "IRON", ledger: 1 }],
+    },
+  });
+  const { deployment } = await gateway.client(context);
+  assert.deepEqual(deployment.later, { market: [{ id: 1, name: "GOLD" }], asset: [] });
+  assert.equal(deployment.ledger.length, 1);
+});
+
+test("a fingerprint may be newer than the gateway's file", async (context) => {
+  const gateway = new StandIn();
+  gateway.file = (whole) => ({ ...whole, later: {} });
+  gateway.markets = ["BTC", "GOLD", "LEAD"].map((name, id) => ({ id, name }));
+  assert.equal((await gateway.client(context)).market("GOLD"), 1);
+});
+
 test("a wall clock that is set ahead makes no deadline later", async (context) => {
   const [gateway, wallClock] = [new StandIn(), Date.now];
   const client = await gateway.client(context);

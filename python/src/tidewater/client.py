@@ -68,13 +68,13 @@ class AsyncClient:
     for one ledger run in the order that their calls began. With an `account` from
     `sub_account_key`, the key acts as that sub-account's owner, and locks from its own free funds.
 
-    With the path of the `deployment` file, or its fingerprint, no id that is signed comes from a
-    gateway, and a payment or an order counts as refused only if a replica signs that. With either,
-    or only the deployment's id, a gateway's clock may be at most `clock_skew_max` ahead of this
-    one, or of a time that the file's keys have signed.
+    `deployment` is the path of the deployment file or its fingerprint, and by default comes from
+    `TIDEWATER_DEPLOYMENT`. No id that is signed then comes from a gateway, and a payment or an
+    order counts as refused only if a replica signs that. A gateway's clock may be at most
+    `clock_skew_max` ahead of this one, or of a time that the file's keys have signed.
 
-    Without the file, such a refusal needs a second gateway's word, or a signature under the keys of
-    a file that this user's own gateway serves. With `trusts_gateway` it needs nothing.
+    With `trusts_gateway` the client takes a gateway's word, and `deployment` may be left out or be
+    only the deployment's id. `TIDEWATER_TRUSTS_GATEWAY=1` does the same if there is no file.
     """
 
     def __init__(
@@ -89,7 +89,7 @@ class AsyncClient:
         clock_skew_max: Duration = "5s",
         patience: float = 30.0,
         tls: SSLContext | None = None,
-        trusts_gateway: bool = False,
+        trusts_gateway: bool | None = None,
         proof_age_max: Duration = "10s",
     ) -> None:
         urls = [gateways] if isinstance(gateways, str) else gateways
@@ -97,7 +97,19 @@ class AsyncClient:
         self._sockets = Sockets(self._transport)
         account = account and public_key(account)
         self._key, self._acts_for = key, account
+        if deployment is None:
+            deployment = os.environ.get("TIDEWATER_DEPLOYMENT") or None
         self._directory = Directory(self._transport, deployment)
+        if trusts_gateway is None:
+            is_chosen = os.environ.get("TIDEWATER_TRUSTS_GATEWAY") == "1"
+            trusts_gateway = is_chosen and not self._directory.has_keys
+        if not trusts_gateway and not self._directory.has_keys:
+            raise ValueError(
+                "the client needs the deployment to check a gateway's answers. Set"
+                " TIDEWATER_DEPLOYMENT, or pass `deployment`, as the path of deployment.toml or its"
+                " fingerprint. To take the word of a gateway that you run, set"
+                " TIDEWATER_TRUSTS_GATEWAY=1 or pass `trusts_gateway=True`"
+            )
         self._proven = ProvenReads(self._transport, self._directory, microseconds(proof_age_max))
         skew_max = None if deployment is None else microseconds(clock_skew_max)
         outcomes = Outcomes(self._transport, self._directory)

@@ -169,24 +169,14 @@ class Commands:
         return url, answer, turned_away
 
     async def _confirm(self, signed: Json, url: str, said: Answer, is_first: bool) -> Answer:
-        """The answer in place of what `url` has `said`. Raises `Unreachable` if there is none.
-
-        With a deployment file that takes a replica's signature. Without one nothing can be
-        verified, so a second gateway must agree.
-        """
+        """The answer in place of what `url` has `said`. Raises `Unreachable` if there is none."""
         await self._directory.deployment_id()
         command, others = signed["command"], self._transport.others(url)
         is_late = isinstance(said, Refused) and said.code == "deadline_passed"
         if is_late and not isinstance(said, Unsettled) and await self._outcomes.revoke(command):
             return said
-        can_check = self._outcomes.can_check(command["ledger"])
-        cause = "no other gateway confirms it"
-        if not can_check and not others:
-            cause = (
-                "nothing can confirm it. Give the client the `deployment` file, or"
-                " `trusts_gateway=True` if you run that gateway"
-            )
-        for gateway in [url, *others] if can_check else others:
+        cause = "no replica confirms it"
+        for gateway in [url, *others]:
             try:
                 answer = said
                 if gateway != url:
@@ -196,12 +186,8 @@ class Commands:
                     ):
                         self._transport.leave(url)
                         return answer
-                if can_check:
-                    cause = "no replica confirms it"
-                    if receipt := await self._outcomes.receipt(gateway, command):
-                        return _in_place_of(answer, receipt)
-                elif not isinstance(answer, Unsettled) and agree(_gist(answer), _gist(said)):
-                    return said
+                if receipt := await self._outcomes.receipt(gateway, command):
+                    return _in_place_of(answer, receipt)
             except NO_ANSWER as error:
                 is_first, cause = False, f"{cause} ({error or 'no answer'})"
         claim = said if isinstance(said, Refused) else "an order was not placed in full"
@@ -266,10 +252,6 @@ def _invites_repeat(action: Json, answer: Answer) -> bool:
     if not is_harmful_twice(action) or is_inadmissible(action):
         return False
     return not _may_run(answer) if isinstance(answer, Refused) else leaves_undone(action, answer)
-
-
-def _gist(answer: Answer) -> Json | str:
-    return answer.code if isinstance(answer, Refused) else answer
 
 
 def _answer_in(receipt: Json) -> Answer:

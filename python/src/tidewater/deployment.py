@@ -1,6 +1,5 @@
 """The deployment file, which says what a name means whatever a gateway says."""
 
-import hashlib
 import os
 import tomllib
 from collections.abc import Callable, Iterator
@@ -11,8 +10,8 @@ from typing import Any, Literal, Self
 
 from pydantic import ValidationError
 
-from .encoding import deployment_bytes
 from .errors import FalseAnswer, Refused
+from .fingerprints import file_with
 from .models import Listings, Model
 from .values import Json
 
@@ -83,26 +82,11 @@ class DeploymentFile:
 
     @classmethod
     def with_fingerprint(cls, fingerprint: str, copy: Json) -> Self | None:
-        """A gateway's `copy` of the file, if it has that fingerprint."""
-        with suppress(AttributeError, TypeError, ValueError):
-            if hashlib.sha256(deployment_bytes(copy)).hexdigest() == fingerprint.lower():
-                deployment = Deployment.model_validate(copy)
-                return cls(f"the file with the fingerprint {fingerprint}", lambda: deployment)
-        return None
-
-    @classmethod
-    def served_here(cls, id: str) -> Self | None:
-        """The newest file of that deployment that this user has started a gateway with.
-
-        `tidewater gateway` leaves a link to its file in a folder that only its user can write.
-        """
-        state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-        found: list[tuple[float, Self]] = []
-        for link in Path(state, "tidewater/deployments").glob(f"{bytes.fromhex(id).hex()}-*.toml"):
-            with suppress(OSError, ValueError):
-                if (file := cls.at(link.readlink())).id.lower() == id.lower():
-                    found.append((link.stat().st_mtime, file))
-        return max(found, key=lambda it: it[0])[1] if found else None
+        """The file with that fingerprint, if a gateway's `copy` is that one or a later one."""
+        if (found := file_with(fingerprint, copy)) is None:
+            return None
+        deployment = Deployment.model_validate(found)
+        return cls(f"the file with the fingerprint {fingerprint}", lambda: deployment)
 
     def require(self, kind: Kind, name: str | int) -> Name:
         """Reads the file again before it gives up, in case it has been refreshed."""

@@ -5,15 +5,17 @@ import os
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 import aiohttp
 
 from .deployment import Deployment, DeploymentFile, Kind, Name, is_called, listed_ids
 from .errors import FalseAnswer, Refused, Unreachable
+from .fingerprints import with_listings
 from .loops import SharedReads
 from .models import Asset, Listings, Market
-from .transport import Incomplete, Transport, read_json
+from .transport import NO_ANSWER, Incomplete, Transport, json_reader, read_json
 from .uptime import uptime
 from .values import Json, NamedId, unsigned
 
@@ -36,7 +38,6 @@ class Directory:
         self._id: str | None = None
         self._fingerprint: str | None = None
         self._file: DeploymentFile | None = None
-        self._served_file: DeploymentFile | None = None
         self._gateways_copy: Deployment | None = None
         self._listings = Listings(markets=[], assets=[])
         self._listed_at = 0.0
@@ -53,6 +54,10 @@ class Directory:
         elif deployment is not None:
             self._trust(DeploymentFile.at(deployment))
 
+    @property
+    def has_keys(self) -> bool:
+        return bool(self._file or self._fingerprint)
+
     async def file(self) -> DeploymentFile | None:
         """The file that the client was given. One that a fingerprint names is fetched first."""
         if self._fingerprint and not self._file:
@@ -66,13 +71,7 @@ class Directory:
         return self._id
 
     def identities(self, ledger: int, read_again: bool = False) -> list[str]:
-        """With no file and no second gateway to ask, they come from this user's own gateway."""
-        file = self._file
-        if file is None and self._id and not self._transport.others(self._transport.url):
-            if read_again or self._served_file is None or self._served_file.lacks(ledger):
-                self._served_file = DeploymentFile.served_here(self._id)
-            file = self._served_file
-        return file.identities(ledger, read_again) if file else []
+        return self._file.identities(ledger, read_again) if self._file else []
 
     def file_lacks(self, ledger: int) -> bool:
         return self._file is not None and self._file.lacks(ledger)
@@ -86,7 +85,12 @@ class Directory:
                 continue
             if ledger == 0 and ledger in self._names and (kind, id) not in self._names[ledger][1]:
                 self._listed_in = None  # It may have been listed since, which no term shows.
-            if name := (await self._names_at(ledger)).get((kind, id)):
+            asked, name = uptime(), (await self._names_at(ledger)).get((kind, id))
+            if isinstance(id, NamedId) and (name or "").lower() != id.name.lower():
+                # Another client may have looked it up since these names were read.
+                self._listed_in = None
+                name = (await self._names_at(ledger, since=asked)).get((kind, id))
+            if name:
                 self._check_name(kind, id, name)
             elif isinstance(id, NamedId):
                 message = f"{kind} {id} is now unlisted, and no longer {id.name}"
@@ -146,16 +150,22 @@ class Directory:
         self._first_names = _by_id(file.deployment.names("market"), file.deployment.names("asset"))
 
     async def _fetch_file(self) -> None:
-        async def read(_: str, response: aiohttp.ClientResponse) -> DeploymentFile | None:
+        async def read(url: str, response: aiohttp.ClientResponse) -> DeploymentFile | None:
             copy = await read_json(response, "ledger")
-            if file := DeploymentFile.with_fingerprint(self._fingerprint or "", copy):
+            if file := with_fingerprint(copy):
                 return file
+            # The gateway's file may be from before the listings that the fingerprint covers.
+            with suppress(Refused, LookupError, TypeError, *NO_ANSWER):
+                listed = await self._transport.once(url, "/v1/listings", json_reader("value", dict))
+                if file := with_fingerprint(with_listings(copy, listed["value"])):
+                    return file
             raise Incomplete(None, extent=0)
 
+        with_fingerprint = partial(DeploymentFile.with_fingerprint, self._fingerprint or "")
         if (file := await self._transport.call("/v1/deployment", read)) is None:
             raise FalseAnswer(
                 f"no gateway has a deployment file with the fingerprint {self._fingerprint};"
-                " if the file has been refreshed, ask its operators for the new one"
+                " if a replica has been replaced, ask the operators for the new one"
             )
         self._trust(file)
 
@@ -203,10 +213,11 @@ class Directory:
             message = f"{kind} {id} is now {name}, and no longer {meant}; see `adopt_names`"
             raise Refused({"code": f"unknown_{kind}", "message": message})
 
-    async def _names_at(self, ledger: int) -> dict[tuple[Kind, int], str]:
+    async def _names_at(self, ledger: int, since: float = 0.0) -> dict[tuple[Kind, int], str]:
+        since = max(since, uptime() - KEPT_SECONDS)
         await self._shared.refresh(
             ledger,
-            lambda: ledger not in self._names or _is_old(self._names[ledger][0]),
+            lambda: ledger not in self._names or self._names[ledger][0] < since,
             lambda: self._supplied(ledger) if ledger else self._confirm_listings(),
         )
         return self._names[ledger][1]

@@ -253,9 +253,11 @@ _later = {
 }
 
 
-def deployment_bytes(deployment: Json) -> bytes:
-    """What a deployment file's fingerprint is the SHA-256 of."""
-    added, later = deployment.get("added_links", []), deployment.get("later", {})
-    names = (_text(kind) + _later[kind](it) for kind in _later for it in later.get(kind, []))
-    parts = [b"tidewater/deployment/1\0", _founding(deployment), *map(_key_set, added), *names]
-    return b"".join(parts)
+def founding_bytes(deployment: Json) -> bytes:
+    """A file's fingerprint is the SHA-256 of this, its later markets and its later assets."""
+    added = map(_key_set, deployment.get("added_links", []))
+    return b"".join([b"tidewater/deployment/1\0", _founding(deployment), *added])
+
+
+def later_name_bytes(kind: str, name: Json) -> bytes:
+    return _text(kind) + _later[kind](name)

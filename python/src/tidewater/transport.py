@@ -201,7 +201,7 @@ class Transport:
         url: str,
         path: str,
         read: Reader[Value],
-        body: Json,
+        body: Json | None = None,
         is_first: bool = True,
         seconds: float = ATTEMPT_SECONDS,
     ) -> Value:
