@@ -41,7 +41,7 @@ const UNANSWERED_MAX: Duration = Duration::from_millis(500);
 /// A connection through a follower takes six round trips to open.
 const DETOUR_TIME_MAX: Duration = Duration::from_secs(1);
 /// How often a connection through a follower tries the direct route.
-const DIRECT_RETRY_GAP: Duration = Duration::from_secs(5);
+pub(crate) const DIRECT_RETRY_GAP: Duration = Duration::from_secs(5);
 
 /// A replica that said it leads.
 #[derive(Clone, Debug, PartialEq, Eq)]

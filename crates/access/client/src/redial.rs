@@ -15,7 +15,7 @@ use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::connection::LACKS_LEDGER;
 use crate::driver::Activity;
-use crate::finder::{Dialer, Finder};
+use crate::finder::{DIRECT_RETRY_GAP, Dialer, Finder};
 use crate::lateness::{LAG_MAX, Moves, earlier_follower, lag_max, mark_gap};
 use crate::{Connection, Endpoint, Ledger};
 
@@ -291,6 +291,7 @@ impl State {
                 () = watch_over(finder, &connection) => break,
                 () = finder.unseated(replica) => break,
                 never = probe_after_cuts(finder, replica, &connection) => never,
+                never = survey_directly(finder, replica, &connection) => never,
                 direct = finder.direct_route(replica, &connection) => direct,
             };
             std::mem::replace(&mut connection, direct).close();
@@ -372,6 +373,19 @@ async fn probe_after_cuts<T>(finder: &Finder, replica: &Endpoint, connection: &C
             connection.probe(&fresh);
         }
         sleep(CALLS_QUIET).await;
+    }
+}
+
+/// While `connection` is direct, brings surveys back from any detour, where they would notice no cut.
+async fn survey_directly<T>(finder: &Finder, replica: &Endpoint, connection: &Connection) -> T {
+    let seat = finder.endpoints().iter().position(|it| it == replica);
+    let seat = seat.filter(|_| connection.through().is_none());
+    // By then `probe_after_cuts` has seen the survey's connection, and so will notice the next.
+    sleep(TICK).await;
+    loop {
+        let surveyed_on = seat.and_then(|seat| finder.connection(seat));
+        surveyed_on.filter(|it| it.through().is_some()).inspect(Connection::close);
+        sleep(DIRECT_RETRY_GAP).await;
     }
 }
 

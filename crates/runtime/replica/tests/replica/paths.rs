@@ -90,3 +90,17 @@ async fn a_client_returns_to_the_direct_route_once_a_cut_has_healed() {
     let cancel = gateway.submit(venue.sign(&alice(), cancels(1)).await);
     timeout(Duration::from_millis(100), cancel).await.expect("it kept its detour").unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_has_returned_to_the_direct_route_notices_the_next_cut() {
+    let (venue, machine, gateway) = venue_and_gateway().await;
+    let leader = &venue.seats[venue.leader().await].machine;
+    gateway.connection().await;
+    for calm in [5_500, 15_000, 5_500, 0] {
+        venue.world.cut(&machine, leader);
+        let cancel = gateway.submit(venue.sign(&alice(), cancels(1)).await);
+        timeout(Duration::from_secs(3), cancel).await.expect("it waited").unwrap();
+        venue.world.heal();
+        pass(calm).await;
+    }
+}
