@@ -330,12 +330,12 @@ impl<R: Rules> Ledger<R> {
         term: u64,
         block: &CheckedBlock,
     ) -> Executed {
-        let now = BlockInfo { number, term, stamp: block.stamp, height: block.height };
+        // Only a faulty leader logs a fall. Refusing it would stop every replica, at each restart too.
+        let (stamp, height) =
+            (block.stamp.max(self.last.stamp), block.height.max(self.last.height));
+        let now = BlockInfo { number, term, stamp, height };
         assert!(
-            number > self.last.number
-                && block.version >= self.version
-                && now.stamp >= self.last.stamp
-                && now.height >= self.last.height,
+            number > self.last.number && block.version >= self.version,
             "block {now:?} cannot follow {:?}",
             self.last
         );

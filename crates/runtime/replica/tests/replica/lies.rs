@@ -163,6 +163,38 @@ async fn a_lying_leader_forges_nothing_and_every_follower_reports_it() {
     assert_eq!(metrics(&group, &liar.honest, FORGED).await, [2; 4]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_falling_stamp_or_height_stands_still_and_stops_no_replica() {
+    for ledger in [VENUE, HOME] {
+        let mut group = after_alices_first_command(ledger).await;
+        let commands = [adding(&group, 10).await, adding(&group, 100).await];
+        let mut liar = Liar::take_over(&mut group).await;
+        let last = liar.last;
+        assert!(last.height > Height(0));
+        let lies = [BlockInfo { stamp: Stamp(1), ..last }, BlockInfo { height: Height(0), ..last }];
+        for (lie, command) in lies.into_iter().zip(commands) {
+            liar.last = lie;
+            liar.log(&[command]).await;
+        }
+        assert_counters(&group, &liar.honest, &[111; 4]).await;
+        for seat in liar.honest {
+            let executed = group.status(seat).await.unwrap().executed;
+            assert_eq!((executed.stamp, executed.height), (last.stamp, last.height));
+        }
+
+        group.seats[liar.seat].kill();
+        let restarted = liar.honest[0];
+        group.seats[restarted].kill();
+        group.seats[restarted].start();
+        group.run(&alice(), add(alice().public(), 1)).await;
+        pass(2_000).await;
+        assert_counters(&group, &liar.honest, &[112; 4]).await;
+        let records = group.records().await;
+        assert!(records.is_sorted_by_key(|it| it.block.stamp));
+        assert!(records.is_sorted_by_key(|it| it.block.height));
+    }
+}
+
 async fn assert_no_follower_runs_a_bad_signature(ledger: LedgerId) {
     let mut group = after_alices_first_command(ledger).await;
     let signed = badly_signed(adding(&group, 10).await);
