@@ -4,8 +4,8 @@
 //! its own command: it first sends every earlier one that the present connection has not carried.
 //! A call that is not being polled therefore holds up no other.
 //!
-//! A gateway may still pass on a command whose call has ended. So such a command keeps its place
-//! until its deadline, and a new connection carries it ahead of later ones.
+//! A command whose call has ended may still be on its way, in a gateway or in the network. So it keeps
+//! its place until its deadline, and a new connection carries it ahead of later ones.
 //!
 //! Each copy of a cancel tells the leader which of its signer's earlier orders were shed.
 
@@ -69,7 +69,7 @@ pub(crate) struct Place<'a> {
     number: u64,
     signer: Key,
     is_cancel: bool,
-    /// Its deadline, if it goes to a gateway.
+    /// Its deadline, if it outlasts its call.
     stays_until: Option<Stamp>,
 }
 
@@ -85,7 +85,9 @@ impl Outbox {
             && deadline < now
         {
             queue.abandoned.pop_first();
-            queue.commands.remove(&number);
+            if let Some(Queued { trade: Some(trade), taken, .. }) = queue.commands.remove(&number) {
+                taken.into_iter().for_each(|it| queue.keep_shed(&trade.signer, it));
+            }
         }
     }
 
@@ -113,8 +115,7 @@ impl Outbox {
         if is_cancel {
             signer.last_cancel = number;
         }
-        let stays_until = (!is_for_leader).then_some(command.deadline);
-        Place { outbox: self, number, signer: command.signer, is_cancel, stays_until }
+        Place { outbox: self, number, signer: command.signer, is_cancel, stays_until: None }
     }
 }
 
@@ -153,6 +154,11 @@ impl Queued {
 }
 
 impl Place<'_> {
+    /// Keeps this command until its `deadline` if its call ends while a copy may be on its way.
+    pub fn stay_until(&mut self, deadline: Stamp) {
+        self.stays_until = Some(deadline);
+    }
+
     /// Sees that this command is on `connection`, behind all earlier ones, and returns where its
     /// answer will come. That is `None` if the connection has ended.
     pub fn send(&self, connection: &Connection) -> Option<oneshot::Receiver<Response>> {

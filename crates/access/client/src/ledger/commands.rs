@@ -378,13 +378,15 @@ impl Ledger {
         request: Vec<u8>,
         holder: Holder,
     ) -> Result<Response, Failure> {
-        if self.uses_gateway()
-            && let Some(now) = self.redialer().clock().now()
-        {
+        if let Some(now) = self.redialer().clock().now() {
             self.0.outbox.drop_expired(now);
         }
-        let (place, mut refusal) =
+        let (mut place, mut refusal) =
             (self.0.outbox.join(command, request.into(), !self.uses_gateway()), None);
+        // A stranger resends its own commands in order, and could fill the memory by hanging up.
+        if holder != Holder::Stranger || self.uses_gateway() {
+            place.stay_until(command.deadline);
+        }
         let sending = self.keep_sending(command, &place, holder, &mut refusal);
         let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
         answer

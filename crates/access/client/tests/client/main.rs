@@ -2,6 +2,7 @@
 
 mod commands;
 mod failover;
+mod late_copies;
 mod ledgers;
 mod scripted;
 mod streams;
