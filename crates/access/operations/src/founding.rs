@@ -6,6 +6,9 @@ use wire::*;
 
 use crate::{Card, Error, Result};
 
+/// The fewest reporters that outvote a liar, and go on without a dead one.
+const REPORTERS_MIN: usize = 3;
+
 /// One party's part of a deployment. It is public, and may be edited before it is shared.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,6 +51,17 @@ pub fn ledger(name: &str, cards: &[Card], operators: Vec<Key>) -> Result<LedgerI
     Ok(info)
 }
 
+/// Whether the public can reach none of a ledger's replicas. RFC 6761 reserves `.test` for tests.
+fn is_rehearsal(ledger: &LedgerInfo) -> bool {
+    let is_test =
+        |address: &str| address.rsplit_once(':').is_some_and(|it| it.0.ends_with(".test"));
+    ledger
+        .replicas
+        .iter()
+        .map(|it| &it.client_address)
+        .all(|it| stream::is_loopback(it) || is_test(it))
+}
+
 impl Charter {
     pub fn check(&self) -> Result<()> {
         self.ledger.check()?;
@@ -56,6 +70,11 @@ impl Charter {
         Refusal::unless(self.assets.is_empty(), "assets live on collateral ledgers")?;
         venue.protocol.check()?;
         venue.terms.check()?;
+        Refusal::unless(
+            venue.terms.reporters.len() >= REPORTERS_MIN || is_rehearsal(&self.ledger),
+            "a venue needs at least three price reporters, or one of them alone could set or stop \
+             every price; only a rehearsal, on loopback or on names under .test, may have fewer",
+        )?;
         Ok(venue.markets.iter().try_for_each(Market::check)?)
     }
 
@@ -174,4 +193,27 @@ fn the_fingerprint_covers_later_listings_and_the_mark_of_a_drill() {
     let drill = Deployment { drill: !founded.drill, ..founded.clone() };
     let all = [listing("DOGE"), listing("PEPE"), drill, founded].map(|it| fingerprint(&it));
     assert_eq!(std::collections::BTreeSet::from(all).len(), 4);
+}
+
+#[test]
+fn only_a_rehearsal_is_founded_with_fewer_than_three_reporters() {
+    let Deployment { id, protocol, venue: terms, ledgers, .. } = fixtures::deployment(1);
+    let found = |count: usize, host: &str| {
+        let reporters =
+            (0..count).map(|it| fixtures::key("reporter", LedgerId::VENUE, it).public());
+        let terms = VenueTerms { reporters: reporters.collect(), ..terms.clone() };
+        let mut ledger = ledgers[0].clone();
+        for (port, replica) in (7_100..).zip(&mut ledger.replicas) {
+            replica.client_address = format!("{host}:{port}");
+        }
+        let venue = Some(VenueCharter { protocol, terms, markets: vec![] });
+        let home = Charter { venue: None, ledger: ledgers[1].clone(), assets: vec![] };
+        join(id, vec![Charter { venue, ledger, assets: vec![] }, home]).map_err(|it| it.to_string())
+    };
+    for (count, host) in [(1, "venue.example.com"), (2, "10.0.0.7"), (1, "venue.test.com")] {
+        assert!(found(count, host).unwrap_err().contains("three price reporters"));
+    }
+    for (count, host) in [(3, "venue.example.com"), (1, "127.0.0.1"), (1, "venue.test")] {
+        found(count, host).unwrap();
+    }
 }
