@@ -212,6 +212,29 @@ tests:
           - { labels: '{alertname="TidewaterFundCapNear"}', value: 1 }
           - { labels: '{alertname="TidewaterOpenInterestCapNear"}', value: 1 }
 
+  - name: a replica that replays old breaches is no wave, and one silent reporter is named
+    interval: 5s
+    input_series:
+      - series: tidewater_accounts{ledger="tidewater", instance="a"}
+        values: 10000x40
+      - series: tidewater_breaches_total{ledger="tidewater", instance="a"}
+        values: 5000x15 4000 4500 5000x22
+      - series: tidewater_reporter_silent{ledger="tidewater", reporter="ann", instance="a"}
+        values: 0x29 1x10
+      - series: tidewater_reporter_silent{ledger="tidewater", reporter="bob", instance="a"}
+        values: 0x40
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 100s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 145s
+        exp_samples: []
+      - expr: count by (alertname, reporter) (ALERTS{alertstate="firing"})
+        eval_time: 195s
+        exp_samples:
+          - { labels: '{alertname="TidewaterReporterSilent", reporter="ann"}', value: 1 }
+
   - name: unbacked credit is an alert at once, and a lack of statements after three minutes
     interval: 5s
     input_series:

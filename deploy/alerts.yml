@@ -161,6 +161,13 @@ groups:
         annotations:
           summary: "{{ $value }} prices are too old or suspect, so nothing fills or is seized at them"
           action: "`tidewater doctor` names them. Check the reporters and their sources."
+      - alert: TidewaterReporterSilent
+        expr: min by (ledger, reporter) (tidewater_reporter_silent unless on (instance) tidewater_block_age_seconds > 5) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The price reporter {{ $labels.reporter }} has stopped reporting"
+          action: "Start its price feed again and check its source. Nothing fills once half of the reporters are silent."
       - alert: TidewaterPriceSuspect
         expr: min by (ledger, name) (tidewater_price_suspect unless on (instance) tidewater_block_age_seconds > 5) == 1
         labels: { severity: warning }
@@ -182,7 +189,8 @@ groups:
           summary: "Accounts have been in breach for five minutes"
           action: "Check that prices are current, and that the books have orders."
       - alert: TidewaterBreachWave
-        expr: min by (ledger) (increase(tidewater_breaches_total[1m]) > (10 + tidewater_accounts / 100) unless on (instance) tidewater_block_age_seconds > 5)
+        # A replica's count goes back while it replays, which `increase` would take for a reset.
+        expr: max by (ledger) (tidewater_breaches_total) - max by (ledger) (max_over_time(tidewater_breaches_total[5m] offset 1m)) > 10 + max by (ledger) (tidewater_accounts) / 100
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanize }} breaches in a minute"

@@ -4,6 +4,7 @@
 //! [`check_backing`] asks for more, since it reads every lien.
 
 mod backing;
+mod caps;
 mod ledgers;
 mod links;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use utoipa::ToSchema;
 use wire::*;
 
 pub use backing::check_backing;
+pub use caps::UncoveredCap;
 pub use ledgers::blockers_to_stopping;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
@@ -77,6 +79,8 @@ pub struct LedgerFacts {
     pub statement: Option<At<Statement>>,
     /// At the venue, the first page of the shortfalls that repairs have left.
     pub shortfalls: ShortfallPage,
+    /// At the venue, from version 6.
+    pub reporters: Vec<ListedReporter>,
 }
 
 /// How many items a finding lists before it counts the rest.
@@ -250,14 +254,16 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
+        let reporters =
+            async { if is_venue { within(wait, ledger.reporters()).await } else { None } };
         let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
         let shortfalls =
             async { if is_venue { within(wait, ledger.shortfalls(None)).await } else { None } };
-        let (overview, (supply, shortfalls), statuses, keys, versions) = join5(
+        let (overview, (supply, shortfalls), statuses, (keys, reporters), versions) = join5(
             within(wait, timed),
             join(supply, shortfalls),
             ledger.current_statuses(wait),
-            keys,
+            join(keys, reporters),
             versions,
         )
         .await;
@@ -273,6 +279,7 @@ impl LedgerFacts {
                 .as_ref()
                 .map(|(it, now)| clock_error(it.at.stamp, it.value.protocol.pace, *now)),
             statement: None,
+            reporters: reporters.map(|it| it.value).unwrap_or_default(),
             shortfalls: shortfalls.map(|it| it.value).unwrap_or_default(),
             view: overview.map(|(overview, _)| overview.value),
             supplies: supply.map(|it| it.value),

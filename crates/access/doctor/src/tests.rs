@@ -44,6 +44,7 @@ fn healthy() -> Facts {
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
             statement: None,
+            reporters: vec![],
             shortfalls: ShortfallPage::default(),
             link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),
@@ -343,4 +344,37 @@ fn open_links_with_different_keys_are_found() {
         |facts| add_link(facts, Some(Freeze { cause: FreezeCause::Suspended, evidence: None })),
         &[],
     );
+}
+
+#[test]
+fn a_silent_reporter_is_named_and_is_an_error_once_none_is_spare() {
+    let (warning, error) = (Some(Severity::Warning), Some(Severity::Error));
+    for (count, silent, expected) in
+        [(3, 0, None), (3, 1, error), (5, 1, warning), (5, 2, error), (3, 2, None)]
+    {
+        let mut facts = healthy();
+        let list =
+            |it| ListedReporter { key: Key([it; 32]), reported_at: None, silent: it < silent };
+        facts.ledgers[0].reporters = (0..count).map(list).collect();
+        let finding = facts.diagnose().pop();
+        assert_eq!(finding.as_ref().map(|it| it.severity), expected);
+        let is_named =
+            |it| finding.iter().any(|found| found.problem.contains(&Key([it; 32]).to_string()));
+        assert!((0..count).all(|it| is_named(it) == (expected.is_some() && it < silent)));
+    }
+}
+
+#[test]
+fn winners_bear_what_the_fund_leaves_of_a_supply_cap() {
+    for (fund, expected) in [(-5, Some(200)), (150, Some(50)), (200, None)] {
+        let mut facts = healthy();
+        facts.listings.as_mut().unwrap().assets[0].price = Some(Price::whole(2));
+        let risk = facts.risk.as_mut().unwrap();
+        risk.assets = vec![AssetRisk { supply_cap: Amount::whole(100), ..AssetRisk::default() }];
+        risk.fund_value = Usd::whole(fund);
+        assert_eq!(
+            facts.uncovered_caps().pop().map(|it| it.winners_bear),
+            expected.map(Usd::whole)
+        );
+    }
 }

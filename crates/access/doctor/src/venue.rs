@@ -9,6 +9,7 @@ const NEARLY_EMPTY: u64 = 20;
 
 pub(super) fn check(facts: &Facts) -> Vec<Finding> {
     let mut findings = Vec::from_iter(shortfalls(facts));
+    findings.extend(silent_reporters(facts));
     if let Some(listings) = &facts.listings {
         findings.extend(prices(facts, listings));
         findings.extend(assets(facts, listings));
@@ -41,6 +42,25 @@ fn shortfalls(facts: &Facts) -> Option<Finding> {
         ),
         "`tidewater operator shortfalls` lists them, and says what to propose",
     ))
+}
+
+/// With a majority silent, `prices_stale` says what to do.
+fn silent_reporters(facts: &Facts) -> Option<Finding> {
+    let all = &facts.ledgers[LedgerId::VENUE.index()].reporters;
+    let describe = |it: &ListedReporter| match it.reported_at {
+        Some(stamp) => format!("{} (since {stamp})", it.key),
+        None => format!("{} (has never reported)", it.key),
+    };
+    let silent = Vec::from_iter(all.iter().filter(|it| it.silent).map(describe));
+    let (names, spare) =
+        (listed(&silent)?, (all.len() - silent.len()).checked_sub(all.len() / 2 + 1)?);
+    let problem =
+        format!("{} of the {} price reporters went silent: {names}", silent.len(), all.len());
+    let fix = "start that price feed again and check its source, or have the operators replace the reporter";
+    Some(match spare {
+        0 => Finding::error("reporter_silent", problem + ". Losing one more stops every fill", fix),
+        _ => Finding::warning("reporter_silent", problem, fix),
+    })
 }
 
 fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {

@@ -2,7 +2,8 @@
 
 use ledger::{Context, Uncounted};
 use wire::{
-    Action, AssetPrice, Command, Done, Downtime, MarketPrice, Outcome, Priced, Refusal, Span, Stamp,
+    Action, AssetPrice, Command, Done, Downtime, Key, ListedReporter, MarketPrice, Outcome, Priced,
+    Refusal, Span, Stamp,
 };
 
 use crate::Venue;
@@ -53,6 +54,16 @@ impl Venue {
             self.traders.shorten_switches(&self.shared, now.stamp, after);
         }
         Uncounted { before, after }
+    }
+
+    pub(crate) fn list_reporters(&self) -> Vec<ListedReporter> {
+        let Shared { terms, now, .. } = &self.shared;
+        let list = |key: &Key| {
+            let reported_at = self.reporting.reported_at(key);
+            let silent = reported_at.is_none_or(|it| now.since(it) > terms.price_age_max);
+            ListedReporter { key: *key, reported_at, silent }
+        };
+        terms.reporters.iter().map(list).collect()
     }
 
     pub(crate) fn take_report(&mut self, context: &Context, report: &Command) -> Outcome {

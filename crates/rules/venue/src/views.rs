@@ -65,6 +65,7 @@ impl Venue {
                     self.traders.accounts.find(account).map(|id| &self.traders.accounts[id]);
                 View::Preferences(found.map(|it| it.preferences().clone()).unwrap_or_default())
             }
+            Query::Reporters => View::Reporters(self.list_reporters()),
             Query::Listings => View::Listings(self.listings_view()),
             Query::Risk => View::Risk(Box::new(self.risk_view())),
             Query::Preview { account, action } => self.clone().preview(context, account, action)?,

@@ -68,6 +68,8 @@ pub enum Query {
     Shortfalls { after: Option<Key> },
     /// Venue, from version 5: the price at which a repair would now value each asset that it can.
     RepairPrices,
+    /// Venue, from version 6: when each price reporter last reported.
+    Reporters,
 }
 
 /// The answer to a [`Query`].
@@ -106,6 +108,17 @@ pub enum View {
     Revoked(Vec<CommandId>),
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
+    Reporters(Vec<ListedReporter>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ListedReporter {
+    pub key: Key,
+    /// When its newest report was made, if it has made any.
+    pub reported_at: Option<Stamp>,
+    /// Whether it has no report that is recent enough to count.
+    pub silent: bool,
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

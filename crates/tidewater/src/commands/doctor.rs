@@ -10,7 +10,7 @@ use wire::Span;
 
 use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
-use crate::output::{Output, word};
+use crate::output::{Output, print_aside, word};
 use crate::target::{DeploymentFile, ledger_named};
 
 /// Find what is wrong with a deployment, and say how to fix each thing
@@ -66,7 +66,11 @@ impl Doctor {
             true => "Nothing is wrong.".to_owned(),
             false => findings.iter().map(describe).collect::<Vec<_>>().join("\n\n"),
         };
-        output.show(&json!({ "findings": findings }), text)?;
+        let caps = facts.uncovered_caps();
+        output.show(&json!({ "findings": findings, "uncovered_caps": caps }), text)?;
+        if !output.json {
+            caps.iter().for_each(|cap| print_aside(format_args!("note: {cap}")));
+        }
         match findings.iter().filter(|finding| finding.severity == Severity::Error).count() {
             0 => Ok(()),
             errors => Err(Failure::new("unhealthy", format!("errors found: {errors}"))),

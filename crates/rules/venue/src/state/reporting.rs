@@ -39,6 +39,11 @@ impl Reporting {
         is_overtaken
     }
 
+    /// When the newest report of this `reporter` was made.
+    pub fn reported_at(&self, reporter: &Key) -> Option<Stamp> {
+        self.newest.get(reporter).map(|(echoed, _)| *echoed)
+    }
+
     pub fn keep_only(&mut self, reporters: &[Key]) {
         let Self { newest, clocks: Clocks { leads, .. }, .. } = self;
         *newest = reporters.iter().filter_map(|it| Some((*it, *newest.get(it)?))).collect();

@@ -39,6 +39,22 @@ fn two_reporters_cannot_set_a_price_by_being_first_after_a_restart() {
 }
 
 #[test]
+fn a_reporter_is_listed_as_silent_once_its_last_report_is_too_old() {
+    let mut desk = Desk::new();
+    let silent = |desk: &Desk| {
+        let Ok(View::Reporters(all)) = desk.query(Query::Reporters) else { panic!() };
+        Vec::from_iter(all.iter().map(|it| it.silent))
+    };
+    let age_max = desk.deployment.venue.price_age_max;
+    quote(&mut desk, PACE, &[(0, "100"), (1, "100"), (2, "100"), (3, "100")]);
+    quote(&mut desk, Span(age_max.0 / 2), &[(0, "100"), (1, "100"), (2, "100")]);
+    assert_eq!(silent(&desk), [false, false, false, false, true]);
+    quote(&mut desk, age_max, &[(0, "100"), (1, "100"), (4, "100")]);
+    quote(&mut desk, PACE, &[]);
+    assert_eq!(silent(&desk), [false, false, true, true, false]);
+}
+
+#[test]
 fn three_reporters_within_one_percent_are_enough() {
     let mut desk = Desk::new();
     quote(&mut desk, minutes(1), &[(0, "100"), (1, "100.5"), (2, "101")]);
