@@ -27,6 +27,7 @@ use crate::shortfalls::Shortfalls;
 use crate::state::account::{AccountId, Accounts, BadDebt};
 use crate::state::awaited::AwaitedPrices;
 use crate::state::claims::Claims;
+use crate::state::lendable::Lendable;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings};
 use crate::state::old_prices::OldPrices;
@@ -130,7 +131,7 @@ pub(crate) struct Treasury {
     pub settlement: Settlement,
     pub calls: Calls,
     pub home_releases: HomeReleases,
-    pub repairs: Repairs,
+    pub repairs: Lendable<Repairs>,
     /// What this block has yet to add to the totals in `repairs`.
     #[borsh(skip)]
     pub uncounted: Vec<Count>,

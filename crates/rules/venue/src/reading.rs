@@ -27,9 +27,11 @@ impl Venue {
                     self.with_claims_of(&Vec::from_iter(owners.accounts.iter().map(|it| it.0)));
                 Reading::later(move || Ok(View::Claims(claims().claim_page(&owners))))
             }
-            Query::Totals { peer, after } => {
-                self.treasury.repairs.read_totals(peer, after).within(|it| &mut it.treasury.repairs)
-            }
+            Query::Totals { peer, after } => self
+                .treasury
+                .repairs
+                .read_totals(peer, after)
+                .within(|it| &mut *it.treasury.repairs),
             Query::Preview { ref account, ref action } => {
                 match self.find_large(action.account(account)) {
                     Some(id) => self

@@ -57,6 +57,7 @@ impl Rules for Venue {
             events: vec![],
             scratch: Scratch::default(),
         };
+        venue.grow_links();
         venue.grow();
         venue
     }
@@ -190,7 +191,9 @@ impl Rules for Venue {
         self.traders.accounts.len()
     }
 
-    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+    fn sources(&self) -> &'static [certified::Source] {
+        crate::records::SOURCES
+    }
 
     fn totals(&self) -> certified::Totals {
         certified::Totals::Venue(self.certified_totals())
@@ -299,7 +302,7 @@ impl Venue {
         }
         if context.peers.len() > self.shared.links.ledgers().count() {
             self.shared.links.grow(context.peers.len());
-            self.grow();
+            self.grow_links();
         }
         self.treasury.repairs.begin(context);
         let was_held = self.shared.pause == Some(Pause::Restored);
@@ -315,14 +318,19 @@ impl Venue {
         elapsed
     }
 
-    /// Gives the other parts an entry for each link, market and asset that is new.
+    /// Gives the other parts an entry for each link that is new.
+    fn grow_links(&mut self) {
+        let links = self.shared.links.ledgers().count();
+        self.traders.queues.ageing.grow(links);
+        self.treasury.repairs.grow(links);
+    }
+
+    /// The same for each market and asset.
     pub(crate) fn grow(&mut self) {
-        let Shared { links, listings, .. } = &self.shared;
-        self.traders.queues.ageing.grow(links.ledgers().count());
+        let listings = &self.shared.listings;
         self.traders.totals.funding_dust.resize(listings.markets.len(), 0);
         self.books.markets.resize_with(listings.markets.len(), Book::default);
         self.treasury.assets.resize_with(listings.assets.len(), AssetTotals::default);
-        self.treasury.repairs.grow(links.ledgers().count());
     }
 
     /// What calls for another look at the accounts when it changes.

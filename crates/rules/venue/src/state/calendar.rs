@@ -9,6 +9,7 @@ use wire::{Height, LedgerId};
 
 use super::WARM_BATCH;
 use super::collections::Sorted;
+use super::lendable::Lendable;
 use super::stripes::{Grouped, Stripes};
 
 /// Liens share a list with those that expire in the same step of this many heights.
@@ -21,8 +22,8 @@ pub(crate) type Date = (Height, u64);
 
 #[derive(Clone, Default)]
 pub(crate) struct Calendar {
-    liens: Stripes<(LedgerId, Date), (), 0>,
-    steps: Sorted<(LedgerId, u64)>,
+    liens: Lendable<Stripes<(LedgerId, Date), (), 0>>,
+    steps: Lendable<Sorted<(LedgerId, u64)>>,
     /// The liens that are yet to be added or removed, in turn, and whether each is added.
     changes: Vec<(LedgerId, Date, bool)>,
 }
@@ -64,10 +65,15 @@ impl Calendar {
         self.changes = changes;
     }
 
-    /// Gives way to the calendar that it stood in for, and hands on what it has noted.
-    pub fn restore(&mut self, real: Self) {
-        let mut stand_in = std::mem::replace(self, real);
-        self.changes.append(&mut stand_in.changes);
+    /// Lends all that it has. Until it [takes that back](Self::take_back), it can only note changes.
+    pub fn lend(&mut self) -> Self {
+        let changes = std::mem::take(&mut self.changes);
+        Self { liens: self.liens.lend().into(), steps: self.steps.lend().into(), changes }
+    }
+
+    pub fn take_back(&mut self, lent: Self) {
+        let mut noted = std::mem::replace(self, lent).changes;
+        self.changes.append(&mut noted);
     }
 
     fn add(&mut self, ledger: LedgerId, date: Date) {

@@ -49,6 +49,7 @@ pub(crate) mod holders;
 pub(crate) mod holding;
 pub(crate) mod hourly;
 mod ladder;
+pub(crate) mod lendable;
 pub(crate) mod lent_claims;
 pub(crate) mod level;
 pub(crate) mod links;

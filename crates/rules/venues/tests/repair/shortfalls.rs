@@ -337,6 +337,12 @@ fn an_activation_in_the_middle_of_the_repairs_holds_withdrawals() {
     world.repair(NO_LIMIT);
     world.operate_venue(Operation::SuspendLink { peer: LedgerId(2) }).unwrap();
     world.venue.version = Version::V5;
+    // A replica with several shards must find the same shortfall in the first block.
+    let mut follower = fixtures::Follower::of(&world.venue.ledger);
+    let block = world.venue.block(vec![], vec![]);
+    let effects = world.venue.commit_block(block.clone());
+    let BlockInfo { number, term, .. } = world.venue.now;
+    follower.follow(&Record { number, term, block, effects }, &world.venue.ledger);
     world.relay();
     assert_eq!(world.shortfalls(), [(public(SUB), usd(390))]);
     charge(&mut world, &[(SUB, BOB, 390)]).unwrap();
