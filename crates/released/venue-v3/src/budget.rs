@@ -121,11 +121,6 @@ impl Allowance {
         self.budget.spend(steps);
     }
 
-    /// Leaves orders and releases only `steps` beyond those assured.
-    pub fn limit_matching(&mut self, steps: u32) {
-        self.matching.extra = BLOCK_MAKERS_MAX - steps;
-    }
-
     /// The resting orders that were met or removed, and the claims that releases seized.
     pub fn matching_steps(&self) -> u32 {
         self.matching.steps

@@ -1,4 +1,5 @@
-//! Frozen: the venue of release 0.2.0, with its state made public so that it can be converted.
+//! Frozen: the venue of release 0.2.0, with its state made public so that it can be converted. It only
+//! replays logs, so its views, previews and prefetching are gone.
 //!
 //! The venue: linear perpetuals with cross margin, backed by liens on other ledgers.
 //!
@@ -23,8 +24,6 @@ pub mod math;
 pub mod operators;
 pub mod oracle;
 pub mod pause;
-pub mod preview;
-pub mod reading;
 pub mod settlement;
 pub mod standing;
 pub mod state;
@@ -32,11 +31,8 @@ pub mod trading;
 pub mod upgrade;
 pub mod venue;
 pub mod versioned;
-pub mod views;
-pub mod warm;
 
 pub use venue::Venue;
-pub use versioned::Versioned;
 
 /// The most open orders, held ones included, in one account.
 pub const ACCOUNT_ORDERS_MAX: usize = 100_000;
@@ -46,9 +42,6 @@ pub const VENUE_ORDERS_MAX: usize = 10_000_000;
 pub const MAKERS_MAX: u32 = 1_000;
 /// How many it may meet, however busy the block is.
 pub const MAKERS_ASSURED: u32 = 10;
-/// The most steps that a preview may take: one for each resting order that it meets or removes, and
-/// for each claim that it seizes.
-pub const PREVIEW_STEPS_MAX: u32 = 256;
 /// The most claims in one account. A lock past this is dropped as soon as it is proven.
 pub const ACCOUNT_CLAIMS_MAX: u32 = 1_000_000;
 /// The least that a new claim, a partial release or a partial payout may be worth.

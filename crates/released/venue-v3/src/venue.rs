@@ -3,7 +3,7 @@
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledger::{Context, Listed, Reading, Rules};
+use ledger::{Context, Listed, Rules};
 use wire::{
     Action, Change, Command, Deployment, Done, Downtime, Event, Key, LedgerId, Message, Outcome,
     Pause, Query, Refusal, Span, Stamp, VenueTerms, Version, View,
@@ -20,7 +20,6 @@ use crate::loss::sweep::Sweep;
 use crate::loss::watch::Watch;
 use crate::loss::write_down::WriteDowns;
 use crate::settlement::Settlement;
-use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, Accounts};
 use crate::state::claims::Claims;
 use crate::state::links::Links;
@@ -184,10 +183,7 @@ impl Rules for Venue {
         self.survey(elapsed);
 
         // Then top-ups, before anyone is found in breach.
-        for batch in inbox.chunks(WARM_BATCH) {
-            self.warm_messages(batch);
-            batch.iter().for_each(|(source, message)| self.receive(context, *source, message));
-        }
+        inbox.iter().for_each(|(source, message)| self.receive(context, *source, message));
         self.run_task(Task::Stages, |venue, budget| venue.age_claims(context, budget));
         self.run_task(Task::Revisits, Self::revisit_watched);
         self.review_touched(context);
@@ -207,21 +203,18 @@ impl Rules for Venue {
         self.run_home_releases(context, inbox, rechecked);
         let (mut outcomes, mut reported) =
             (Vec::with_capacity(commands.len()), reported.into_iter());
-        for batch in commands.chunks(WARM_BATCH) {
-            self.warm_commands(batch);
-            outcomes.extend(batch.iter().map(|command| match is_report(command) {
-                true => reported.next().expect("an outcome for each report"),
-                false => {
-                    self.require_current(command)?;
-                    let before = self.allowance.matching_steps();
-                    let outcome = self.act(context, &command.signer, &command.action);
-                    if let steps @ 2.. = self.allowance.matching_steps() - before {
-                        context.work.matching_by.push((command.signer, command.request, steps));
-                    }
-                    outcome
+        outcomes.extend(commands.iter().map(|command| match is_report(command) {
+            true => reported.next().expect("an outcome for each report"),
+            false => {
+                self.require_current(command)?;
+                let before = self.allowance.matching_steps();
+                let outcome = self.act(context, &command.signer, &command.action);
+                if let steps @ 2.. = self.allowance.matching_steps() - before {
+                    context.work.matching_by.push((command.signer, command.request, steps));
                 }
-            }));
-        }
+                outcome
+            }
+        }));
         self.run_task(Task::Cancels, |venue, budget| venue.remove_void_orders(context, budget));
         self.review_touched(context);
         self.close_empty_accounts();
@@ -233,16 +226,8 @@ impl Rules for Venue {
         outcomes
     }
 
-    fn query(&self, context: Context, query: &Query) -> Result<View, Refusal> {
-        self.view(context, query)
-    }
-
-    fn holders(&self) -> Vec<wire::Key> {
-        self.accounts.keys().collect()
-    }
-
-    fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
-        self.begin_reading(context, query)
+    fn query(&self, _: Context, _: &Query) -> Result<View, Refusal> {
+        Err(Refusal::unavailable("the venue is replaying its log for an upgrade"))
     }
 
     fn tables(&mut self) -> Vec<Listed<'_>> {
@@ -265,10 +250,6 @@ impl Rules for Venue {
             self.listings.index_holders(&self.accounts)?;
             others.into_iter().try_for_each(|it| it.join().expect("indexing never panics"))
         })
-    }
-
-    fn prepare(&mut self) {
-        self.arm_all();
     }
 
     fn counted_rows(&self) -> u32 {

@@ -62,7 +62,7 @@ fn end_doubt(world: &mut World, price: Price) {
 }
 
 fn account(world: &World) -> Account {
-    let view = world.venue.ledger.query(&Query::Account { account: trader("long").public() });
+    let view = world.venue.query(&Query::Account { account: trader("long").public() });
     let Ok(View::Account(account)) = view else { panic!("{view:?}") };
     *account
 }

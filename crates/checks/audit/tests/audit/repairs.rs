@@ -154,7 +154,7 @@ fn liens_locked_while_the_venue_is_being_restored_are_no_damage() {
     [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, Usd::ZERO));
     lock_100(&mut world);
     world.pass(3);
-    let Ok(View::Risk(risk)) = world.venue.ledger.query(&Query::Risk) else { panic!() };
+    let Ok(View::Risk(risk)) = world.venue.query(&Query::Risk) else { panic!() };
     assert_eq!(risk.assets[0].claimed, Amount::whole(200));
     for report in reports(&world) {
         assert!(report.is_whole());

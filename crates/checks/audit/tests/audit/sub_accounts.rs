@@ -31,7 +31,7 @@ fn moving(lien: LienId, to: Key) -> Action {
 }
 
 fn account(world: &World, account: Key) -> Account {
-    match world.venue.ledger.query(&Query::Account { account }) {
+    match world.venue.query(&Query::Account { account }) {
         Ok(View::Account(it)) => *it,
         other => panic!("{other:?}"),
     }
@@ -130,7 +130,7 @@ fn collateral_comes_back_from_a_venue_that_still_runs_version_3() {
 
     world.upgrade(VENUE);
     world.pass(3);
-    let listed = world.venue.ledger.query(&Query::SubAccounts { parent, after: None });
+    let listed = world.venue.query(&Query::SubAccounts { parent, after: None });
     assert_eq!(listed, Ok(View::SubAccounts(vec![sub(1)])));
     let payout = Action::Payout { asset: COINS, value: Usd::whole(1), cut_max: Rate::ZERO };
     let refusal = ask(&mut world, VENUE, payout.on_behalf_of(sub(1))).unwrap_err();

@@ -354,7 +354,9 @@ fn found_v1(deployment: &Deployment) -> (Solo<Versioned>, [Solo<Collateral>; 2])
 }
 
 fn export<R: Rules>(solo: &Solo<R>) -> Vec<Observation> {
-    let pages = Export::of(solo.ledger.clone()).map(Result::unwrap).chain([vec![]]);
+    let pages = Export::of(fixtures::with_views(&solo.ledger).into_owned())
+        .map(Result::unwrap)
+        .chain([vec![]]);
     let (ledger, at) = (solo.id(), *solo.ledger.last());
     pages.map(|page| Observation::State { ledger, at, page: page.into() }).collect()
 }
@@ -370,7 +372,7 @@ fn commit<R: Rules>(solo: &mut Solo<R>, block: Block, moment: &mut Moment, tape:
 }
 
 fn read<R: Rules>(solo: &Solo<R>, query: Query, moment: Moment, tape: &mut Tape) {
-    let view = solo.ledger.query(&query).unwrap();
+    let view = solo.query(&query).unwrap();
     let reading =
         Reading { ledger: solo.id(), query, asked: Some(Moment(moment.0 + 1)), at: solo.now, view };
     tape.told.push(Observation::Read(reading.into()));

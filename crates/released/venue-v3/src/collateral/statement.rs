@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_flag_and, write_flag_and};
-use ledger::{Context, LinkState, Reading, TotalsByOwner};
+use ledger::{Context, LinkState, TotalsByOwner};
 use table::RowHint;
 use wire::{
-    Amount, AssetId, Change, Difference, Height, Key, LedgerId, Message, PAGE_MAX, Refusal,
-    Seizure, Statement, StatementPage, Totals, Usd,
+    Amount, AssetId, Change, Difference, Height, Key, LedgerId, Message, Refusal, Seizure,
+    Statement, Totals, Usd,
 };
 
 use crate::Venue;
@@ -92,13 +92,6 @@ impl Repairs {
         self.0.iter_mut().map(|books| &mut books.totals)
     }
 
-    pub fn read_totals(&mut self, ledger: LedgerId, after: Option<Totals>) -> Reading<Self> {
-        match self.find(ledger) {
-            Ok(_) => TotalsByOwner::read_page(self, move |it| &mut it.of(ledger).totals, after),
-            Err(refusal) => Reading::now(Err(refusal)),
-        }
-    }
-
     /// Begins to collect a statement for each of the block's repairs, and forgets any unfinished one.
     pub fn begin(&mut self, context: &Context) {
         for repair in &context.repairs {
@@ -126,14 +119,6 @@ impl Repairs {
 
     pub fn totals(&self, ledger: LedgerId, after: Option<Totals>) -> Result<Vec<Totals>, Refusal> {
         Ok(self.find(ledger)?.totals.page(after))
-    }
-
-    pub fn last_statement(&self, ledger: LedgerId, skip: u64) -> Result<StatementPage, Refusal> {
-        let Some((statement, differences)) = self.find(ledger)?.last.as_deref() else {
-            return Ok(StatementPage::default());
-        };
-        let page = differences.iter().skip(skip as usize).take(PAGE_MAX);
-        Ok(StatementPage { statement: Some(*statement), differences: page.copied().collect() })
     }
 
     pub(super) fn of(&mut self, ledger: LedgerId) -> &mut LinkBooks {

@@ -147,8 +147,6 @@ impl Venue {
     /// Orders `holders` by profit ratio × leverage, highest first.
     fn rank(&mut self, market: MarketId, holders: &[Place]) -> Candidates<(i128, AccountId)> {
         let ids = Candidates::from_iter(holders.iter().map(|place| place.account));
-        self.accounts.warm(&ids, &self.listings);
-        ids.iter().for_each(|id| self.accounts[*id].warm_position(market));
         let mut ranked = Candidates::new();
         for id in ids {
             // The same few are ranked again and again, so have their sums remembered.

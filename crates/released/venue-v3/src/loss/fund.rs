@@ -18,7 +18,6 @@ use wire::{
 use crate::Venue;
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
 use crate::standing::Standing;
-use crate::state::WARM_BATCH;
 use crate::state::account::{AccountId, BadDebt, FUND};
 use crate::state::collections::Sorted;
 use crate::state::listings::AssetState;
@@ -272,10 +271,7 @@ impl Venue {
         }
         let first = survey.next.0.max(1);
         let end = self.accounts.len().min(first + round_pace(elapsed) as u32);
-        for batch in Vec::from_iter((first..end).map(AccountId)).chunks(WARM_BATCH) {
-            self.accounts.warm(batch, &self.listings);
-            batch.iter().for_each(|id| self.survey_account(*id));
-        }
+        (first..end).for_each(|id| self.survey_account(AccountId(id)));
         let survey = &mut self.fund.survey;
         survey.next = AccountId(end % self.accounts.len());
         if survey.next == FUND {
@@ -330,10 +326,6 @@ impl Venue {
         let doubt =
             asset.and_then(|it| self.listings.doubt_about(Priced::Asset { asset: it.terms.id }));
         doubt.or_else(|| self.doubt_in(&self.accounts[FUND])).unwrap_or(Refusal::PricesStale)
-    }
-
-    pub(crate) fn fund_balance(&self) -> Usd {
-        self.last_standing(&self.accounts[FUND]).balance
     }
 
     /// Works out the fund's value and the deficit from the running totals.

@@ -104,19 +104,10 @@ impl Venue {
     }
 
     fn serve(&mut self, context: &mut Context, task: Task, budget: &mut Budget) {
-        let (seizing, mut warm) = (task == Task::Seizures, 0);
+        let seizing = task == Task::Seizures;
         while !budget.is_spent() {
             let queue = if seizing { &mut self.trouble.seizing } else { &mut self.trouble.closing };
-            let ahead = (warm == 0).then(|| queue.ahead(budget.left()));
             let Some(id) = queue.pop() else { return };
-            if let Some(ahead) = ahead {
-                self.accounts.warm(&ahead, &self.listings);
-                if seizing {
-                    self.claims.warm(&ahead);
-                }
-                warm = ahead.len();
-            }
-            warm -= 1;
             let before = budget.left();
             self.attend(context, id, budget);
             let was_free = budget.left() == before;

@@ -15,7 +15,6 @@ use super::watch::Threshold;
 use crate::Venue;
 use crate::budget::Budget;
 use crate::standing::Standing;
-use crate::state::WARM_BATCH;
 use crate::state::account::{Account, AccountId, FUND};
 use crate::state::queue::Queue;
 use crate::state::upgrade::same;
@@ -63,7 +62,6 @@ impl Venue {
     /// Notes that an account has changed. Its debts are counted now, and it is reviewed later.
     pub(crate) fn touch(&mut self, id: AccountId) {
         if id != FUND {
-            self.watch.warm(id);
             self.accounts[id].exposure(&self.listings);
             let standing = self.last_standing(&self.accounts[id]);
             self.count_bad_debt(id, &standing);
@@ -115,13 +113,10 @@ impl Venue {
     /// Touches up to `most` of the accounts `among` that are past `line`. Returns how far it got.
     pub(super) fn find_past(&mut self, line: Threshold, among: Range<u32>, most: usize) -> u32 {
         let (end, mut found) = (among.end, 0);
-        for batch in self.watch.suspects(line, among).chunks(WARM_BATCH) {
-            self.accounts.warm(batch, &self.listings);
-            for id in batch {
-                found += usize::from(self.touch_if_past(*id, line));
-                if found == most {
-                    return id.0 + 1;
-                }
+        for id in &self.watch.suspects(line, among) {
+            found += usize::from(self.touch_if_past(*id, line));
+            if found == most {
+                return id.0 + 1;
             }
         }
         end
@@ -141,14 +136,6 @@ impl Venue {
         past
     }
 
-    /// Judges every account once, so that the first block after loading need not.
-    pub(crate) fn arm_all(&mut self) {
-        for id in (0..self.accounts.len()).map(AccountId) {
-            let standing = self.last_standing(&self.accounts[id]);
-            self.arm(id, &standing);
-        }
-    }
-
     fn arm(&mut self, id: AccountId, standing: &Standing) {
         let (account, exposure) = (&self.accounts[id], &standing.exposure);
         let parts = (account.positions().len() + account.holdings.len()) as i128;
@@ -165,9 +152,6 @@ impl Venue {
     /// Touches the next of the accounts that were in trouble when prices last moved.
     pub(crate) fn revisit_watched(&mut self, budget: &mut Budget) {
         while self.trouble.due > 0 && budget.step() {
-            if budget.spent() as usize % WARM_BATCH == 1 {
-                self.accounts.warm(&self.trouble.watched.ahead(budget.left() + 1), &self.listings);
-            }
             self.trouble.due -= 1;
             match self.trouble.watched.pop() {
                 Some(id) => self.touch(id),
@@ -192,10 +176,6 @@ impl Venue {
             // A review may touch more accounts, which wait for the next pass.
             let count = self.touched.len();
             for place in 0..count {
-                if count > WARM_BATCH && place % WARM_BATCH == 0 {
-                    let batch = &self.touched[place..count.min(place + WARM_BATCH)];
-                    self.accounts.warm(batch, &self.listings);
-                }
                 self.review(context, self.touched[place]);
             }
             self.touched.drain(..count);

@@ -155,12 +155,6 @@ impl Watch {
         self.alarms[line as usize].due(self.odometer, among)
     }
 
-    /// Starts fetching what [`arm`](Self::arm) will write.
-    #[inline]
-    pub fn warm(&self, id: AccountId) {
-        self.alarms.iter().filter_map(|it| it.each.get(id.0 as usize)).for_each(table::prefetch);
-    }
-
     /// Leaves an account alone until prices could have cost it `slack`, or with `None`, until it
     /// is armed again.
     pub fn arm(&mut self, id: AccountId, line: Threshold, slack: Option<Usd>, gross: Usd) {

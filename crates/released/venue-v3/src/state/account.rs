@@ -125,36 +125,6 @@ impl Account {
         &self.quotes
     }
 
-    fn warm_lists(&self) {
-        self.holdings.warm();
-        self.positions.warm_sizes();
-        self.positions.warm_bases();
-        self.quotes.warm();
-    }
-
-    /// Warms the lists that judging it will read.
-    #[inline]
-    fn warm_standing(&self, listings: &Listings) {
-        self.holdings.warm();
-        if self.memo.0 != listings.epoch {
-            self.positions.warm_sizes();
-            self.quotes.warm();
-        }
-        if !self.remembers_funding(listings) {
-            self.positions.warm_bases();
-        }
-    }
-
-    #[inline]
-    pub fn warm_quote(&self, market: MarketId) {
-        self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
-    }
-
-    #[inline]
-    pub fn warm_position(&self, market: MarketId) {
-        self.positions.warm_in(market);
-    }
-
     /// Whether it has positions or orders.
     pub fn is_engaged(&self) -> bool {
         !self.positions.is_empty() || self.open_orders > 0
@@ -280,7 +250,7 @@ pub struct Accounts {
 
 impl Accounts {
     pub fn tables(&mut self) -> [Listed<'_>; 2] {
-        [Listed::stored_with_lists(&mut self.list, Account::warm_lists), self.ids.listed()]
+        [Listed::stored(&mut self.list), self.ids.listed()]
     }
 
     pub fn reindex(&mut self) -> io::Result<()> {
@@ -325,31 +295,6 @@ impl Accounts {
 
     pub fn find(&self, key: &Key) -> Option<AccountId> {
         self.ids.get(key, |id| self[id].key)
-    }
-
-    /// Nearly always what [`find`](Self::find) would give, without reading the account.
-    pub fn guess(&self, key: &Key) -> Option<AccountId> {
-        self.ids.guess(key)
-    }
-
-    pub fn warm_key(&self, key: &Key) {
-        self.ids.warm(key);
-    }
-
-    #[inline]
-    pub fn warm_row(&self, id: AccountId) {
-        self.list.warm(id.0);
-    }
-
-    /// Warms what judging some accounts will read, after [`warm_row`](Self::warm_row).
-    pub fn warm_lists(&self, ids: &[AccountId], listings: &Listings) {
-        ids.iter().for_each(|id| self[*id].warm_standing(listings));
-    }
-
-    /// Both steps.
-    pub fn warm(&self, ids: &[AccountId], listings: &Listings) {
-        ids.iter().for_each(|id| self.warm_row(*id));
-        self.warm_lists(ids, listings);
     }
 
     pub fn open(&mut self, key: Key) -> AccountId {

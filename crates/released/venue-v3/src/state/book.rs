@@ -71,33 +71,6 @@ impl Book {
                 .is_some_and(|(found, level)| found == key && level.size > most)
     }
 
-    #[inline]
-    pub fn warm_best(&self, side: Side) {
-        self.sides[side as usize].warm_first();
-    }
-
-    /// Warms what finding a level on `side` reads.
-    #[inline]
-    pub fn warm(&self, side: Side) {
-        self.sides[side as usize].warm();
-    }
-
-    /// Warms the level at `price`, after [`warm`](Self::warm).
-    #[inline]
-    pub fn warm_level(&self, side: Side, price: Price) {
-        self.near_level(side, price).inspect(|level| table::prefetch(*level));
-    }
-
-    /// Warms the order that a new one at `price` would follow, after [`warm`](Self::warm).
-    pub fn warm_last(&self, orders: &Orders, side: Side, price: Price) {
-        self.near_level(side, price).inspect(|level| orders.warm_last(level.orders));
-    }
-
-    #[inline]
-    fn near_level(&self, side: Side, price: Price) -> Option<&Level> {
-        self.sides[side as usize].get_near(rank(side, price.0))
-    }
-
     /// Puts an order last at its price, and returns the size there.
     pub fn add(&mut self, orders: &mut Orders, slot: Slot, price: Price) -> Size {
         let NewOrder { side, size, .. } = orders[slot].terms;

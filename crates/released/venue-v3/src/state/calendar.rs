@@ -71,10 +71,6 @@ impl Calendar {
         liens.filter(move |date| *date != dates.end)
     }
 
-    pub fn warm(&self, expiries: &[(LedgerId, Height)]) {
-        self.liens.warm(expiries.iter().map(|(ledger, expiry)| (*ledger, (*expiry, 0)).group()));
-    }
-
     fn is_empty_around(&self, ledger: LedgerId, date: Date) -> bool {
         let (dates, first) =
             (dates_in(step_of(date)), self.liens.first_near((ledger, date).group()));

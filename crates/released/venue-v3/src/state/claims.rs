@@ -153,23 +153,6 @@ impl Claims {
         self.seized.adopt(seized);
     }
 
-    pub fn warm(&self, accounts: &[AccountId]) {
-        self.claimed.warm(accounts.iter().map(|account| account.0));
-        self.seized.warm(accounts.iter().map(|account| account.0));
-    }
-
-    pub fn warm_expiries(&self, expiries: &[(LedgerId, Height)]) {
-        self.calendar.warm(expiries);
-    }
-
-    pub fn warm_seizure(&self, id: SeizureId) {
-        self.seized_places.warm(&id);
-    }
-
-    pub fn warm_lien(&self, lien: LienId) {
-        self.places.warm(&lien);
-    }
-
     pub fn place(&self, lien: LienId) -> Option<Place> {
         self.places.get(&lien, |place| place.lien())
     }

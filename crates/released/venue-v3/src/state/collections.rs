@@ -112,14 +112,6 @@ impl<T, const N: usize> Inline<T, N> {
             (Err(_), None) => {}
         }
     }
-
-    /// Starts fetching the items, if they are not in the row.
-    #[inline]
-    pub fn warm(&self) {
-        if self.0.spilled() {
-            table::prefetch(self.0.as_slice());
-        }
-    }
 }
 
 impl<T, const N: usize> Default for Inline<T, N> {
@@ -199,11 +191,6 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     #[inline]
     pub fn get(&self, market: MarketId) -> Option<&T> {
         self.find(market).ok().map(|index| &self.items[index])
-    }
-
-    #[inline]
-    pub fn warm(&self) {
-        self.items.warm();
     }
 
     /// Returns what a search for its market gave before.

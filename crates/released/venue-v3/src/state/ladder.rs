@@ -48,24 +48,6 @@ impl<V: Copy + Default> Ladder<V> {
         near.chain(self.far.iter()).map(|(key, value)| (*key, *value))
     }
 
-    /// Starts fetching what a search reads.
-    #[inline]
-    pub fn warm(&self) {
-        table::prefetch(self.near.as_slice());
-    }
-
-    #[inline]
-    pub fn warm_first(&self) {
-        self.near.last().inspect(|key| table::prefetch(*key));
-        self.values.last().inspect(|value| table::prefetch(*value));
-    }
-
-    /// The value at `key`, if that is among the least.
-    #[inline]
-    pub fn get_near(&self, key: u64) -> Option<&V> {
-        self.search(key).ok().map(|place| &self.values[place])
-    }
-
     #[inline]
     fn search(&self, key: u64) -> Result<usize, usize> {
         match self.near.last() {

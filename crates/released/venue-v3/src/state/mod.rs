@@ -35,6 +35,3 @@ pub mod supply;
 pub mod trades;
 pub mod upgrade;
 pub mod volume;
-
-/// How many commands, messages or rows to fetch from memory at a time.
-pub(crate) const WARM_BATCH: usize = 32;

@@ -195,7 +195,6 @@ impl Orders {
     /// A number above every id and arrival so far.
     pub fn next_number(&mut self) -> u64 {
         self.count += 1;
-        self.by_id.warm(&OrderId(self.count + 2));
         self.count
     }
 
@@ -209,37 +208,6 @@ impl Orders {
         slot.filter(|slot| self[*slot].account == account)
     }
 
-    /// Nearly always what [`find`](Self::find) would give, without reading the order.
-    pub fn guess(&self, account: AccountId, order: OrderRef) -> Option<Slot> {
-        match order {
-            OrderRef::Id(id) => self.by_id.guess(&id),
-            OrderRef::ClientId(id) => self.by_client_id.guess(&(account, id)),
-        }
-    }
-
-    pub fn warm_name(&self, account: AccountId, order: OrderRef) {
-        match order {
-            OrderRef::Id(id) => self.by_id.warm(&id),
-            OrderRef::ClientId(id) => self.by_client_id.warm(&(account, id)),
-        }
-    }
-
-    pub fn warm(&self, slot: Slot) {
-        self.cells.warm(slot.row());
-    }
-
-    /// Warms the order that the next on a list will follow.
-    pub fn warm_last(&self, ends: Chain) {
-        ends.last.inspect(|slot| self.warm(*slot));
-    }
-
-    /// Warms all else that removing an order changes.
-    pub fn warm_removal(&self, Order { account, id, terms, neighbours, .. }: &Order) {
-        self.by_id.warm(id);
-        terms.client_id.inspect(|id| self.by_client_id.warm(&(*account, *id)));
-        neighbours.iter().flat_map(|it| [it.first, it.last]).flatten().for_each(|it| self.warm(it));
-    }
-
     /// Keeps an order that is on no list yet.
     pub fn insert(&mut self, order: Order) -> Slot {
         let slot = self.vacant.unwrap_or_else(|| Slot::at(self.cells.push(Cell::default())));
@@ -248,7 +216,7 @@ impl Orders {
         else {
             unreachable!("the list of vacant cells holds no order")
         };
-        self.vacant = next.inspect(|next| self.warm(*next));
+        self.vacant = next;
         self.by_id.insert(&order.id, slot);
         self.index_client_id(&order, slot);
         slot

@@ -110,27 +110,6 @@ impl Positions {
     pub(super) fn accrued_funding(&self, listings: &Listings) -> Usd {
         self.iter().map(|it| it.accrued_funding(&listings[it.market])).sum()
     }
-
-    #[inline]
-    pub(super) fn warm_sizes(&self) {
-        self.sizes.warm();
-    }
-
-    pub(super) fn warm_bases(&self) {
-        self.bases.warm();
-    }
-
-    /// Warms the position in `market`, or the place where it would go.
-    #[inline]
-    pub(super) fn warm_in(&self, market: MarketId) {
-        match self.sizes.find(market) {
-            Ok(index) => {
-                table::prefetch(&self.sizes[index]);
-                table::prefetch(&self.bases[index]);
-            }
-            Err(index) => table::prefetch(&self.bases[index..]),
-        }
-    }
 }
 
 impl FromIterator<Position> for Positions {

@@ -5,7 +5,6 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use triomphe::Arc;
 
-use super::WARM_BATCH;
 use super::account::AccountId;
 
 const WORD: usize = u64::BITS as usize;
@@ -90,14 +89,6 @@ impl Queue {
         Some(id)
     }
 
-    /// A batch of those that [`pop`](Self::pop) would give next, and at most `most`.
-    pub fn ahead(&self, most: usize) -> Vec<AccountId> {
-        let count = most.min(WARM_BATCH).min(self.len as usize);
-        let mut ahead = Vec::with_capacity(count);
-        ahead.extend(self.from(self.next).chain(self.from(AccountId(0))).take(count));
-        ahead
-    }
-
     fn from(&self, first: AccountId) -> impl Iterator<Item = AccountId> {
         let mut next = first.0 as usize;
         std::iter::from_fn(move || {
@@ -135,7 +126,7 @@ fn accounts_are_served_in_turn_across_words_and_gaps() {
     queue.add(AccountId(63));
 
     let mut queue: Queue = borsh::from_slice(&borsh::to_vec(&queue).unwrap()).unwrap();
-    assert_eq!((queue.len(), queue.ahead(9).pop()), (4, Some(AccountId(63))));
+    assert_eq!(queue.len(), 4);
     let rest = Vec::from_iter(std::iter::from_fn(|| Some(queue.pop()?.0)));
     assert_eq!((rest, queue.is_empty()), (vec![4_095, 4_096, 9_000, 63], true));
 }

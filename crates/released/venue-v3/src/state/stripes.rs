@@ -41,13 +41,7 @@ impl<K: Grouped, V: Value, const N: usize> Default for Stripes<K, V, N> {
     }
 }
 
-impl<K, V, const N: usize> Stripe<K, V, N> {
-    fn warm(&self) {
-        if let Self::List(list) = self {
-            list.warm();
-        }
-    }
-}
+impl<K, V, const N: usize> Stripe<K, V, N> {}
 
 impl<K, V, const N: usize> Default for Stripe<K, V, N> {
     fn default() -> Self {
@@ -102,7 +96,7 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
         K: BorshSerialize + BorshDeserialize,
         V: BorshSerialize + BorshDeserialize,
     {
-        Listed::stored_with_lists(&mut self.0, Stripe::warm)
+        Listed::stored(&mut self.0)
     }
 
     /// It takes little time, however large the `groups` are.
@@ -143,12 +137,6 @@ impl<K: Grouped, V: Value, const N: usize> Stripes<K, V, N> {
             *stripe = Stripe::default();
         }
         removed
-    }
-
-    pub fn warm(&self, groups: impl Iterator<Item = u32> + Clone) {
-        let indexes = groups.map(|group| group % K::STRIPES).filter(|index| *index < self.0.len());
-        indexes.clone().for_each(|index| self.0.warm(index));
-        indexes.for_each(|index| self.0[index].warm());
     }
 
     fn of(&self, group: u32) -> Option<&Stripe<K, V, N>> {

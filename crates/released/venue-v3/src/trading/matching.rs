@@ -98,7 +98,6 @@ impl Venue {
                 break;
             }
             let wanted = taker.size - taken.filled;
-            let next = self.warm_maker(slot, price, wanted);
             let deal = match self.offer(taker, wanted, slot, price) {
                 Ok(Offer { deal, .. }) => deal,
                 Err(change) if own.pass((price, slot), change) => continue,
@@ -114,7 +113,6 @@ impl Venue {
                 taken.stopped = Some(refusal);
                 break;
             }
-            next.inspect(|next| self.accounts.warm_row(self.orders[*next].account));
             self.cancel_own_orders(context, own);
             self.settle_deal(context, &deal);
             self.orders[slot].filled += deal.size;

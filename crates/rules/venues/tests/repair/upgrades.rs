@@ -107,9 +107,14 @@ fn a_late_seizure_is_reversed_once_whichever_end_has_activated_version_4() {
 
 #[test]
 fn cuts_from_both_sides_of_a_prepared_conversion_load_as_the_unprepared_state() {
-    let mut world = World::of_versions(Version::V3, Version::V3);
+    check_cuts_across(Version::V3, Version::V4);
+    check_cuts_across(Version::V5, Version::V6);
+}
+
+fn check_cuts_across(from: Version, to: Version) {
+    let mut world = World::of_versions(from, from);
     let (mut recorder, mut cuts) = (ledger::Recorder::default(), vec![]);
-    let mut converting = ledger::Converting::of(&world.venue.ledger, Version::V4).unwrap();
+    let mut converting = ledger::Converting::of(&world.venue.ledger, to).unwrap();
     assert!(!converting.is_ready());
     for change in [World::ann_loses, World::seize, World::relay] {
         while converting.step(&mut world.venue.ledger) {}
@@ -121,10 +126,13 @@ fn cuts_from_both_sides_of_a_prepared_conversion_load_as_the_unprepared_state() 
     let mut unprepared = world.clone();
     converting.finish(&mut world.venue.ledger);
     for world in [&mut world, &mut unprepared] {
-        world.venue.version = Version::V4;
+        world.venue.version = to;
         world.relay();
     }
     cuts.push(world.venue.ledger.cut(&mut recorder));
+    let mut whole = ledger::Recorder::default();
+    unprepared.venue.ledger.cut(&mut whole);
+    assert_eq!(recorder.hash(), whole.hash(), "what is certified depends on the earlier cuts");
     let cuts = cuts.iter().map(Vec::as_slice).collect();
     let (loaded, _) = ledger::Ledger::<tidewater_venues::Versioned>::load_parts(cuts).unwrap();
     assert!(fixtures::saved(&loaded) == fixtures::saved(&unprepared.venue.ledger));

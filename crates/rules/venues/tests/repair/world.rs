@@ -265,7 +265,7 @@ impl World {
     }
 
     pub fn account_of(&self, account: Key) -> Account {
-        let view = self.venue.ledger.query(&Query::Account { account });
+        let view = self.venue.query(&Query::Account { account });
         let Ok(View::Account(account)) = view else { panic!("{view:?}") };
         *account
     }
@@ -297,7 +297,7 @@ impl World {
     }
 
     pub fn risk(&self) -> Risk {
-        let Ok(View::Risk(risk)) = self.venue.ledger.query(&Query::Risk) else { panic!() };
+        let Ok(View::Risk(risk)) = self.venue.query(&Query::Risk) else { panic!() };
         *risk
     }
 
@@ -307,13 +307,13 @@ impl World {
     }
 
     pub fn statement(&self) -> (Statement, Vec<Difference>) {
-        let view = self.venue.ledger.query(&Query::Statement { ledger: HOME, skip: 0 });
+        let view = self.venue.query(&Query::Statement { ledger: HOME, skip: 0 });
         let Ok(View::Statement(page)) = view else { panic!("{view:?}") };
         (page.statement.expect("a repair has ended"), page.differences)
     }
 
     pub fn shortfalls(&self) -> Vec<(Key, Usd)> {
-        let view = self.venue.ledger.query(&Query::Shortfalls { after: None });
+        let view = self.venue.query(&Query::Shortfalls { after: None });
         let Ok(View::Shortfalls(page)) = view else { panic!("{view:?}") };
         page.shortfalls.iter().map(|it| (it.account, it.value)).collect()
     }

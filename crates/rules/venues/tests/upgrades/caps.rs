@@ -37,5 +37,5 @@ fn an_upgrade_gives_each_holder_its_reserve_under_a_cap_of_four_times_what_is_he
     let Ok(View::Risk(risk)) = venue.query(context, &Query::Risk) else { panic!() };
     let AssetRisk { supply_cap, room, outflow_available, .. } = risk.assets[0];
     assert_eq!([supply_cap, room, outflow_available], ["400000000", "210000000", "2500000"].map(n));
-    assert_eq!(risk.assets[ETH.index()].supply_cap, n("50000000"));
+    assert_eq!(risk.assets[ALT.index()].supply_cap, n("50000000"));
 }

@@ -110,7 +110,8 @@ impl Traffic {
     /// Runs one more block on each of the `venues`, which must do the same with it.
     fn block(&mut self, venues: &mut [Versioned]) {
         self.context.block.stamp.0 += Span::millis(50).0;
-        (0..6).for_each(|_| _ = self.act(&venues[0]));
+        let shown = with_views(&venues[0]);
+        (0..6).for_each(|_| _ = self.act(&shown));
         let markets = vec![MarketPrice { market: BTC, price: Price::whole(100) }];
         let assets = vec![AssetPrice { asset: SALT, price: Price::whole(1) }];
         let (report, stamp) = (Action::Report { markets, assets }, self.context.block.stamp);
@@ -149,6 +150,13 @@ fn stored(venue: &mut Versioned) -> (Vec<u8>, table::Digest, u32) {
     (encode(venue), hashes.digest(Default::default()), venue.counted_rows())
 }
 
+/// A copy that answers queries, which version 3 does not.
+fn with_views(venue: &Versioned) -> Versioned {
+    let mut copy = venue.clone();
+    copy.convert_to(Version::V4);
+    copy
+}
+
 fn reloaded(venue: &Versioned) -> Versioned {
     let mut loaded: Versioned = decode(&encode(venue)).unwrap();
     loaded.reindex().unwrap();
@@ -181,7 +189,7 @@ fn check_conversion(from: Version, to: Version) {
                 stored(&mut old);
             }
         }
-        let (before, mut unprepared) = (traffic.views(&old), reloaded(&old));
+        let (before, mut unprepared) = (traffic.views(&with_views(&old)), reloaded(&old));
         unprepared.convert_to(to);
         // Loading builds every index afresh, and shares no code with the conversion.
         let mut venues = [reloaded(&unprepared), unprepared, conversion.finish(&mut old)];

@@ -5,28 +5,25 @@
 //! would fail. One that will succeed is the first command of the first block of its version. That block
 //! waits until every replica has converted its state in the background, so that it is short.
 //!
-//! The checks on replicas and reporters only protect availability. If a replica goes back to the old
-//! release just after them, it stops at the first block that it cannot read, and loses nothing.
+//! The check on replicas only protects availability. If a replica goes back to the old
+//! release just after it, it stops at the first block that it cannot read, and loses nothing.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use consensus::Seat;
-use wire::{KEYS, Key, Operation, Refusal, Span, Stamp, Version};
+use wire::{KEYS, Operation, Refusal, Span, Stamp, Version};
 
 use super::intake::Ready;
 use crate::execute::Head;
 use crate::node::Node;
 use crate::peers::Note;
 
-/// How long a proposal waits to hear from replicas and reporters, besides two paces. A new leader
+/// How long a proposal waits to hear from replicas, besides two paces. A new leader
 /// has heard from none.
 const WAIT_MAX: Span = Span::seconds(3);
 /// How long it waits for replicas to prepare. Clients wait 30 s for an answer.
 const PREPARATION_MAX: Span = Span::seconds(25);
-/// A reporter that has been silent for this long no longer counts as upgraded.
-const REPORTER_MEMORY: Span = Span::seconds(60);
 /// Anyone who has a signed proposal can send copies of it.
 const WAITING_MAX: usize = 16;
 
@@ -40,8 +37,6 @@ pub struct Activation {
     waiting: Vec<Ready>,
     /// What each seat last said.
     answers: [Option<Answer>; KEYS],
-    /// When each reporter last reported, and the version that its program supported.
-    reports: BTreeMap<Key, (u64, Option<u16>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,8 +48,8 @@ struct Answer {
 
 impl Activation {
     pub fn new(version: Version, node: Arc<Node>) -> Self {
-        let (waiting, answers, reports) = Default::default();
-        Self { version, node, asked_at: 0, waiting, answers, reports }
+        let (waiting, answers) = Default::default();
+        Self { version, node, asked_at: 0, waiting, answers }
     }
 
     pub fn version(&self) -> Version {
@@ -72,13 +67,8 @@ impl Activation {
 
     /// Returns a command that the next block may hold. Any other is refused, or waits for
     /// [`take_due`](Self::take_due).
-    pub fn admit(&mut self, ready: Ready, head: &Head) -> Option<Ready> {
+    pub fn admit(&mut self, ready: Ready) -> Option<Ready> {
         let command = ready.command.command();
-        let is_timely = command.deadline >= head.block.stamp;
-        if command.action.is_report() && is_timely && head.reporters.contains(&command.signer) {
-            self.reports
-                .insert(command.signer, (ready.checked_at, command.request.marked_version()));
-        }
         let Err(too_new) = self.version.require_known(&command.action) else { return Some(ready) };
         let active = self.version.number();
         match command.action.operation() {
@@ -108,7 +98,6 @@ impl Activation {
         let Some(first) = self.waiting.first() else { return vec![] };
         let (next, arrived_at) = (first.command.command().action.since(), first.checked_at);
         let mut missing = self.missing_replicas(next, arrived_at);
-        missing.extend(self.missing_reporters(next, &head.reporters, now));
         let (mut wait, mut advice) =
             (WAIT_MAX.0 + 2 * head.protocol.pace.0, "Start or upgrade them, and submit this again");
         if missing.is_empty() {
@@ -161,32 +150,14 @@ impl Activation {
         };
         (0..).zip(self.answers).filter_map(describe).collect()
     }
-
-    /// Without a majority of upgraded reporters, the venue would have no prices.
-    fn missing_reporters(&self, next: Version, reporters: &[Key], now: u64) -> Option<String> {
-        let is_old = |key: &&Key| {
-            self.reports.get(key).is_none_or(|&(at, supports)| {
-                now > at + REPORTER_MEMORY.0 || supports < Some(next.number())
-            })
-        };
-        let old = Vec::from_iter(reporters.iter().filter(is_old).map(Key::to_string));
-        let lacks_majority = !old.is_empty() && 2 * old.len() >= reporters.len();
-        (next.changes_reports() && lacks_majority).then(|| {
-            format!(
-                "it needs a majority of the {} reporters, and these have not lately reported from \
-                 an upgraded program: {}",
-                reporters.len(),
-                old.join(", ")
-            )
-        })
-    }
 }
 
 /// The version of a term's first block, given what the replicas that answered its leader `support`.
 ///
-/// A new ledger starts at the newest version that they all support. One that has run stays at its own.
+/// A new ledger starts at the newest version that they all support. One that has run stays at its own,
+/// unless this program only replays that. It then moves to version 5, and its operators activate the rest.
 pub fn first_version(head: &Head, own: Version, support: &[Option<u16>]) -> Version {
-    let least = head.version.max(Version::LAST_AUTOMATIC);
+    let least = if head.version < Version::V4 { Version::V5.min(own) } else { head.version };
     if head.block.number > 0 {
         return least;
     }

@@ -128,19 +128,6 @@ async fn trades_that_queue_and_take_turns_are_seldom_checked_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_is_attested_before_version_4_is_active() {
-    let mut group = venue_with(Options { version_max: Version::V3, ..Options::default() }).await;
-    for seat in ALL {
-        group.seats[seat].kill();
-        group.seats[seat].config.options.version_max = Version::V4;
-        group.seats[seat].start();
-        group.serving(seat).await;
-    }
-    assert_eq!(checks_per_trade(&group, &ALL).await, 5.0);
-    assert_eq!(sum(&group, &ALL, ATTESTED).await, 0);
-}
-
-#[tokio::test(start_paused = true)]
 async fn bad_signatures_and_other_commands_are_left_out_of_a_batch() {
     let group = venue().await;
     let mut commands = trades(&group, BURST).await;

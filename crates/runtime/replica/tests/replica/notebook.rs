@@ -111,8 +111,7 @@ impl Rules for Notebook {
     }
 
     fn begin_conversion(&self, to: Version) -> Option<Box<dyn Conversion<Self>>> {
-        (to > Version::LAST_AUTOMATIC)
-            .then(|| Box::new(CountedConversion { is_prepared: false }) as _)
+        (to > Version::V5).then(|| Box::new(CountedConversion { is_prepared: false }) as _)
     }
 
     fn reporters(&self) -> Vec<Key> {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use collateral::Collateral;
-use fixtures::{Follower, with_options};
+use fixtures::{Follower, with_options, with_views};
 use ledger::{CheckedBlock, Ledger, Rules};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -23,7 +23,7 @@ fn agent() -> SecretKey {
 }
 
 fn account_at(venue: &Ledger<Versioned>, account: Key) -> Account {
-    match venue.query(&Query::Account { account }) {
+    match with_views(venue).query(&Query::Account { account }) {
         Ok(View::Account(it)) => *it,
         other => panic!("{other:?}"),
     }
@@ -262,6 +262,7 @@ fn audit_firms(seed: u64) -> Result<Coverage, String> {
     }?;
     let (tape, mut best, mut calls) = (&chaos.world.tape, BTreeMap::new(), BTreeMap::new());
     replay(tape, VENUE, |record, venue| {
+        let venue = &*with_views(venue);
         for event in &record.effects.events {
             if let Event::MarginCall { account, .. } = event {
                 calls.insert(*account, record.block.stamp);
