@@ -1,5 +1,7 @@
 # Converting the venue while it trades
 
+This is the conversion to version 4. [Freezing version 5](freezing-version-5.md) uses the same rounds for version 6.
+
 ## The problem
 
 Version 3 runs on a frozen venue, whose state is converted in the first block of version 4. Orders wait for that, and may wait 1 s at most.
@@ -50,5 +52,5 @@ The pause covers the last round, the first block and the start of a cut. That cu
 
 ## Tests
 
-`a_prepared_conversion_gives_the_same_state_answers_and_blocks` stops the preparation at random points of seeded traffic. It compares the result with an unprepared
+`a_prepared_conversion_from_version_3_gives_the_same_state_answers_and_blocks` stops the preparation at random points of seeded traffic. It compares the result with an unprepared
 conversion, and with one whose indexes were rebuilt by loading. `activation_waits_until_every_replica_has_converted_its_state` covers the replicas' side.

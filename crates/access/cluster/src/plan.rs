@@ -64,6 +64,7 @@ impl Plan {
             later: Default::default(),
             added_links: vec![],
             later_operators: Default::default(),
+            founding_version: Some(Version::CURRENT),
         };
         let paths = crate::site::Paths(folder);
         deployment.venue.reporters =

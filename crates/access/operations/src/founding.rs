@@ -140,6 +140,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         later: Default::default(),
         added_links: vec![],
         later_operators: Default::default(),
+        founding_version: Some(Version::CURRENT),
     };
     for home in homes {
         let ledger = LedgerId(deployment.ledgers.len() as u16);
@@ -161,17 +162,20 @@ pub fn fingerprint(deployment: &Deployment) -> Hash {
     let markets = markets.iter().flat_map(|it| encode(&("market", it.id, &it.name)));
     let assets = assets.iter().flat_map(|it| encode(&("asset", it.id, &it.name, it.ledger)));
     let later = Vec::from_iter(markets.chain(assets));
-    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later])
+    let version = deployment.founding_version.map(|it| encode(&("founding_version", it)));
+    let version = version.unwrap_or_default();
+    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later, &version])
 }
 
 #[test]
-fn the_fingerprint_covers_later_listings_and_the_mark_of_a_drill() {
+fn the_fingerprint_covers_later_listings_the_mark_of_a_drill_and_the_founding_version() {
     let founded = fixtures::deployment(1);
     let listing = |name: &str| {
         let markets = vec![MarketName { id: MarketId(3), name: name.into() }];
         Deployment { later: Names { markets, assets: vec![] }, ..founded.clone() }
     };
     let drill = Deployment { drill: !founded.drill, ..founded.clone() };
-    let all = [listing("DOGE"), listing("PEPE"), drill, founded].map(|it| fingerprint(&it));
-    assert_eq!(std::collections::BTreeSet::from(all).len(), 4);
+    let newer = Deployment { founding_version: Some(Version::V6), ..founded.clone() };
+    let all = [listing("DOGE"), listing("PEPE"), drill, newer, founded].map(|it| fingerprint(&it));
+    assert_eq!(std::collections::BTreeSet::from(all).len(), 5);
 }

@@ -45,7 +45,6 @@ impl<R: Rules> BorshDeserialize for InFaultyMemory<R> {
 #[deny(clippy::missing_trait_methods)]
 impl<R: Rules> Rules for InFaultyMemory<R> {
     const AWAITS_PROOFS: bool = R::AWAITS_PROOFS;
-    const SOURCES: &'static [certified::Source] = R::SOURCES;
 
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
         Self { flipped: 0, rules: R::found(deployment, ledger) }
@@ -120,6 +119,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
 
     fn counted_rows(&self) -> u32 {
         self.rules.counted_rows()
+    }
+
+    fn sources(&self) -> &'static [certified::Source] {
+        self.rules.sources()
     }
 
     fn totals(&self) -> certified::Totals {

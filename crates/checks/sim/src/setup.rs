@@ -91,16 +91,21 @@ impl Setup {
             deployment.ledgers.extend(fixtures::deployment(LATECOMER.0).ledgers.pop());
             deployment.added_links.push(key_set(LINK_KEY_SETS[0], LedgerId::VENUE));
         }
+        let first_version = match seed % 64 {
+            27 | 42 | 59 => Version::V5,
+            31 => Version::V4,
+            _ => Version::CURRENT,
+        };
+        // The others have an older deployment file, which names no version.
+        if first_version == Version::CURRENT && !seed.is_multiple_of(7) {
+            deployment.founding_version = Some(first_version);
+        }
         Self {
             seed,
             has_latecomer,
             has_only_lag,
             has_last_crash: seed % 16 == 5,
-            first_version: match seed % 64 {
-                27 | 59 => Version::V3,
-                31 | 42 => Version::V4,
-                _ => Version::CURRENT,
-            },
+            first_version,
             has_repairs: disasters < 3 && !has_latecomer && !has_only_lag,
             has_restores: disasters < 2 && !has_latecomer && !has_only_lag,
             deployment: Arc::new(deployment),

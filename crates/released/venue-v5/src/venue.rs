@@ -174,7 +174,9 @@ impl Rules for Venue {
         self.traders.accounts.len()
     }
 
-    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+    fn sources(&self) -> &'static [certified::Source] {
+        crate::records::SOURCES
+    }
 
     fn totals(&self) -> certified::Totals {
         certified::Totals::Venue(self.certified_totals())

@@ -160,7 +160,9 @@ impl Rules for Collateral {
         })
     }
 
-    const SOURCES: &'static [certified::Source] = records::SOURCES;
+    fn sources(&self) -> &'static [certified::Source] {
+        records::SOURCES
+    }
 
     fn totals(&self) -> certified::Totals {
         certified::Totals::Collateral(self.funds.supplies().map(records::supply).collect())

@@ -225,7 +225,7 @@ impl<R: Rules> Ledger<R> {
     }
 
     fn sources(&self) -> &'static [Source] {
-        if self.is_certified() { R::SOURCES } else { &[] }
+        if self.is_certified() { self.rules.sources() } else { &[] }
     }
 
     fn begin(&mut self, number: Option<u64>, part: Part) -> Cutting {

@@ -174,8 +174,8 @@ impl<R: Rules> Ledger<R> {
         deployment.check()?;
         let info = deployment.ledger(ledger)?;
         Ok(Self {
-            // As released programs founded it, so that a log of version 2 can follow.
-            version: Version::V2,
+            // Otherwise as release 0.4.0 and earlier founded it, so that their logs can follow.
+            version: deployment.founding_version.unwrap_or(Version::V2),
             gate: Gate::founding(deployment, ledger),
             protocol: deployment.protocol,
             replicas: info.replicas.clone(),
@@ -434,6 +434,10 @@ impl<R: Rules> Ledger<R> {
         let downtime = match block.downtime {
             // Versions before 3 noted no boot time, so nothing can measure their upgrade's stop.
             Downtime::Estimated if block.version.min(Version::V3) > self.version && !restored => {
+                Downtime::Measured
+            }
+            // No block comes before the first, so there was no outage.
+            Downtime::Estimated if self.last.number == 0 && self.version >= Version::V6 => {
                 Downtime::Measured
             }
             downtime => downtime,

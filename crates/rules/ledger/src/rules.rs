@@ -109,7 +109,9 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     }
 
     /// From version 4: where each tree of its certified records comes from.
-    const SOURCES: &'static [certified::Source] = &[];
+    fn sources(&self) -> &'static [certified::Source] {
+        &[]
+    }
 
     /// From version 4: the totals that it certifies. This is asked of a shell, whose tables are empty.
     fn totals(&self) -> certified::Totals {

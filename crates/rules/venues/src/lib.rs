@@ -25,7 +25,7 @@ use crate::to_v6::ToV6;
 pub enum Versioned {
     /// It only replays a log, and answers no query.
     V1(Box<venue_v1::Venue>),
-    /// Versions 2 and 3, which share a layout.
+    /// Versions 2 and 3, which share a layout. It only replays, too.
     V3(Box<venue_v3::Venue>),
     /// Versions 4 and 5, which share another.
     V5(Box<venue_v5::Venue>),
@@ -45,44 +45,23 @@ macro_rules! with_venue {
     };
 }
 
-/// Evaluates `$live` with the live venue, or `$body` with a frozen one's shared part and traders. Version 3
-/// keeps the fields of both in the venue itself.
-macro_rules! with_parts {
-    ($self:ident, $venue:ident => $live:expr, $parts:pat => $body:expr, $old:pat => $v1:expr) => {
-        match $self {
-            Self::V6($venue) => $live,
-            Self::V5(venue) => {
-                let $parts = (&venue.shared, &venue.traders);
-                $body
-            }
-            Self::V3(venue) => {
-                let $parts = (venue, venue);
-                $body
-            }
-            Self::V1($old) => $v1,
-        }
-    };
-}
-
 impl Versioned {
     /// What the reporters last said of a market's price, whether or not it is the mark.
     pub fn last_reported(&self, market: MarketId) -> Option<Price> {
-        with_parts!(
-            self,
-            it => it.last_reported(market),
-            (shared, _) => shared.listings.market(market).ok()?.pricing.last_reported(),
-            _ => None
-        )
+        match self {
+            Self::V6(it) => it.last_reported(market),
+            Self::V5(it) => it.shared.listings.market(market).ok()?.pricing.last_reported(),
+            Self::V3(_) | Self::V1(_) => None,
+        }
     }
 
     /// The expiry of the lien that an unconfirmed seizure is on.
     pub fn expiry_under(&self, ledger: LedgerId, seizure: SeizureId) -> Option<Height> {
-        with_parts!(
-            self,
-            it => it.expiry_under(ledger, seizure),
-            (_, traders) => Some(traders.claims.seized_place(ledger, seizure)?.expiry),
-            _ => None
-        )
+        match self {
+            Self::V6(it) => it.expiry_under(ledger, seizure),
+            Self::V5(it) => Some(it.traders.claims.seized_place(ledger, seizure)?.expiry),
+            Self::V3(_) | Self::V1(_) => None,
+        }
     }
 
     /// Converts the state to the layout of `version`, if it has an earlier one.
@@ -104,9 +83,13 @@ impl Versioned {
 impl Rules for Versioned {
     const AWAITS_PROOFS: bool = Venue::AWAITS_PROOFS;
 
-    /// Replicas compare founding states byte for byte, so every release founds the same one.
+    /// Replicas compare founding states byte for byte, so every release founds the same one from a file.
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
-        Self::V3(Box::new(venue_v3::Venue::found(deployment, ledger)))
+        match deployment.founding_version {
+            None => Self::V3(Box::new(venue_v3::Venue::found(deployment, ledger))),
+            Some(Version::V6) => Self::V6(Box::new(Venue::found(deployment, ledger))),
+            Some(other) => unreachable!("no venue is founded on {other:?}"),
+        }
     }
 
     fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
@@ -155,34 +138,20 @@ impl Rules for Versioned {
     }
 
     fn reporters(&self) -> Vec<Key> {
-        with_parts!(
-            self,
-            it => it.reporters(),
-            (shared, _) => shared.terms.reporters.clone(),
-            old => old.terms.reporters.clone()
-        )
+        match self {
+            Self::V6(it) => it.reporters(),
+            Self::V5(it) => it.shared.terms.reporters.clone(),
+            Self::V3(it) => it.terms.reporters.clone(),
+            Self::V1(it) => it.terms.reporters.clone(),
+        }
     }
 
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<Trader> {
-        if let Self::V5(venue) = self
-            && let Some(family) = venue.family_trader(signer, account.unwrap_or(signer))
-        {
-            return Some(family);
+        match self {
+            Self::V6(it) => it.trader(signer, account),
+            Self::V5(it) => trader_of_v5(it, signer, account.unwrap_or(signer)),
+            Self::V3(_) | Self::V1(_) => None,
         }
-        with_parts!(self, it => it.trader(signer, account), (shared, traders) => {
-            let id = traders.accounts.find(account.unwrap_or(signer))?;
-            let account = &traders.accounts[id];
-            let mut agents = account.agents.iter().filter(|it| shared.now < it.until);
-            let credits = account.holdings.iter().map(|holding| {
-                let [backing, ..] = holding.tallies();
-                shared.listings[holding.asset].credit(backing.claimed)
-            });
-            (account.key == *signer || agents.any(|it| it.key == *signer)).then(|| Trader {
-                account: id.0,
-                credit: credits.sum::<Usd>() + account.cash.max(Usd::ZERO),
-                has_positions: !account.positions().is_empty(),
-            })
-        }, _ => None)
     }
 
     fn warm_traders(&self, keys: &[Key]) {
@@ -198,19 +167,15 @@ impl Rules for Versioned {
 
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
         match self {
-            Self::V1(_) => Reading::now(self.query(context, query)),
-            Self::V3(venue) => venue.read(context, query).within_some(|it| match it {
-                Self::V3(venue) => Some(&mut **venue),
+            Self::V6(venue) => venue.read(context, query).within_some(|it| match it {
+                Self::V6(venue) => Some(&mut **venue),
                 _ => None,
             }),
             Self::V5(venue) => venue.read(context, query).within_some(|it| match it {
                 Self::V5(venue) => Some(&mut **venue),
                 _ => None,
             }),
-            Self::V6(venue) => venue.read(context, query).within_some(|it| match it {
-                Self::V6(venue) => Some(&mut **venue),
-                _ => None,
-            }),
+            Self::V3(_) | Self::V1(_) => Reading::now(self.query(context, query)),
         }
     }
 
@@ -249,7 +214,9 @@ impl Rules for Versioned {
         with_venue!(self, it => it.counted_rows(), _ => 0)
     }
 
-    const SOURCES: &'static [certified::Source] = Venue::SOURCES;
+    fn sources(&self) -> &'static [certified::Source] {
+        with_venue!(self, it => it.sources(), _ => &[])
+    }
 
     fn totals(&self) -> certified::Totals {
         match self {
@@ -262,4 +229,23 @@ impl Rules for Versioned {
     fn has_work(&self) -> bool {
         with_venue!(self, it => it.has_work(), _ => false)
     }
+}
+
+fn trader_of_v5(venue: &venue_v5::Venue, signer: &Key, account: &Key) -> Option<Trader> {
+    if let Some(family) = venue.family_trader(signer, account) {
+        return Some(family);
+    }
+    let venue_v5::Venue { shared, traders, .. } = venue;
+    let id = traders.accounts.find(account)?;
+    let account = &traders.accounts[id];
+    let mut agents = account.agents.iter().filter(|it| shared.now < it.until);
+    let credits = account.holdings.iter().map(|holding| {
+        let [backing, ..] = holding.tallies();
+        shared.listings[holding.asset].credit(backing.claimed)
+    });
+    (account.key == *signer || agents.any(|it| it.key == *signer)).then(|| Trader {
+        account: id.0,
+        credit: credits.sum::<Usd>() + account.cash.max(Usd::ZERO),
+        has_positions: !account.positions().is_empty(),
+    })
 }

@@ -42,6 +42,11 @@ pub struct Deployment {
     #[serde(skip)]
     #[borsh(skip)]
     pub later_operators: BTreeMap<String, KeySet>,
+    /// The version of the rules that its ledgers are founded on. Replicas compare founding states, so it
+    /// never changes. A deployment of release 0.4.0 or earlier has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub founding_version: Option<Version>,
 }
 
 /// A collateral ledger that joined after the founding, as the venue records it.
@@ -241,6 +246,10 @@ impl Deployment {
             "collateral ledgers",
             self.ledgers.len() - 1,
             COLLATERAL_LEDGERS_MAX,
+        )?;
+        Refusal::unless(
+            self.founding_version.is_none_or(|it| it >= Version::V6),
+            "founding_version must be at least 6, and is left out for a deployment that had none",
         )?;
         self.ledgers.iter().try_for_each(LedgerInfo::check)?;
         self.added_links.iter().try_for_each(KeySet::check)?;

@@ -257,11 +257,19 @@ fn compare_with_views(world: &World, venue: &Snapshot, homes: &[Snapshot; 2], ow
 #[test]
 fn every_bracket_of_a_random_history_verifies_and_its_records_are_the_views() {
     let mut seen = BTreeMap::<&str, usize>::new();
-    for seed in 0..4 {
-        let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
+    for seed in 0..6 {
+        // The last two begin on version 5, and each ledger activates the next at its own time.
+        let first = if seed < 4 { Version::CURRENT } else { Version::V5 };
+        let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::on(first));
         let mut liens = vec![(0, world.lock(0, &trader(0), 5_000, LIFE))];
         let mut past = vec![];
         for step in 0..150 {
+            match (seed % 2, step) {
+                (0, 30) | (1, 90) => world.venue.solo.version = Version::CURRENT,
+                (_, 45) => world.homes[0].solo.version = Version::CURRENT,
+                (_, 120) => world.homes[1].solo.version = Version::CURRENT,
+                _ => {}
+            }
             (0..8)
                 .for_each(|_| act(&mut world, &mut random, &mut liens, (60..110).contains(&step)));
             let (venue, homes) = (world.venue.certify(), world.certify_homes());

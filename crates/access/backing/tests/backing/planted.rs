@@ -20,7 +20,9 @@ const A_LIEN_OF_ITS_OWN: u8 = 4;
 pub struct Planted<const BUG: u8>(Versioned);
 
 impl<const BUG: u8> Rules for Planted<BUG> {
-    const SOURCES: &'static [certified::Source] = Versioned::SOURCES;
+    fn sources(&self) -> &'static [certified::Source] {
+        self.0.sources()
+    }
 
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
         Self(Versioned::found(deployment, ledger))

@@ -264,9 +264,15 @@ impl<V: Rules, const HOMES: usize> World<V, HOMES> {
 
 impl<V: Rules> World<V> {
     pub fn new() -> Self {
+        Self::on(Version::CURRENT)
+    }
+
+    pub fn on(version: Version) -> Self {
         let homes = [1, 2].map(|id| Side::found(&deployment(), LedgerId(id)));
         let mut world =
             Self { venue: Side::found(&deployment(), VENUE), homes, mark: Price::whole(100) };
+        world.venue.solo.version = version;
+        world.homes.iter_mut().for_each(|it| it.solo.version = version);
         world.settle();
         world
     }

@@ -1,4 +1,4 @@
-//! How long the activation of version 4 holds up orders, with and without preparation.
+//! How long the activation of version 6 holds up orders, with and without preparation.
 //!
 //! Background work is scheduled as on a replica: it gets the rest of each millisecond, and at least a
 //! quarter of the block's time. The pause is wall time, since several threads share it.
@@ -32,7 +32,7 @@ struct Run {
 }
 
 pub fn run(scale: f64) {
-    let mut world = World::load(BRIEF, scale, Version::V3);
+    let mut world = World::load(BRIEF, scale, Version::V5);
     place_stops(&mut world);
     for (name, traffic, weather) in [("steady", STEADY, CALM), ("slide", CRASH, SLIDE)] {
         world.phase(name, 10, traffic, weather);
@@ -111,14 +111,14 @@ impl Run {
     }
 
     fn activate(mut self, is_prepared: bool) {
-        let mut conversion = self.world.venue.begin_conversion(Version::V4).expect("version 3");
+        let mut conversion = self.world.venue.begin_conversion(Version::V6).expect("version 5");
         if is_prepared {
             self.prepare(&mut *conversion);
         }
         // The worst moment is just after prices have moved, and just before they move again.
         self.world.move_prices(self.weather);
         self.block();
-        self.world.version = Version::V4;
+        self.world.version = Version::V6;
         self.world.move_prices(self.weather);
 
         let began = Instant::now();

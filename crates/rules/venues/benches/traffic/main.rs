@@ -1,6 +1,6 @@
 //! The venue alone, on generated traffic: how long its blocks and cuts take.
 //!
-//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v3]`. The scale multiplies the
+//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v5]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
@@ -8,7 +8,7 @@
 //! `threads=N` gives the venue so many threads, and times are then by the clock. `ms=N` makes
 //! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
 //! `shards=N` divides every phase without threads, so that a profile shows what is serial.
-//! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
+//! `v5` runs the frozen rules of version 5. The scenario `activation` times the move from those to version 6.
 
 mod activation;
 mod crowd;
@@ -41,7 +41,7 @@ fn main() -> Result<(), String> {
             ("falls", _) => scenario = falls::run,
             ("activation", _) => scenario = |scale, _| activation::run(scale),
             ("loading", _) => scenario = loading::run,
-            ("v3", _) => version = Version::V3,
+            ("v5", _) => version = Version::V5,
             (named, _) if let Some(count) = named.strip_prefix("threads=") => {
                 let count =
                     count.parse().map_err(|_| format!("{count} is no number of threads"))?;

@@ -3,10 +3,8 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use certified::{Draft, Forest};
-use ledger::Rules;
+use certified::{Draft, Forest, Source};
 use table::{Batch, RowHashes};
-use tidewater_venues::Versioned;
 
 use crate::timings::timed;
 
@@ -16,14 +14,14 @@ thread_local! {
 }
 
 /// The time to hash a cut's rows up to their root, and the time to bring the trees of records up to date.
-pub fn record(batches: Vec<Batch>) -> [Duration; 2] {
+pub fn record(batches: Vec<Batch>, sources: &[Source]) -> [Duration; 2] {
     RECORDER.with_borrow_mut(|(hashes, forest)| {
         let mut drafting = Duration::ZERO;
         let mut add = |rows: table::EncodedRows, differs: &[bool]| {
             let mut draft = Draft::default();
             let (added, took) = timed(|| {
                 let mut news = rows.iter().zip(differs).filter(|it| *it.1);
-                news.try_for_each(|(it, _)| draft.add(Versioned::SOURCES, it.0, it.1, it.2))
+                news.try_for_each(|(it, _)| draft.add(sources, it.0, it.1, it.2))
             });
             drafting += took;
             forest.add(draft);
@@ -35,7 +33,7 @@ pub fn record(batches: Vec<Batch>) -> [Duration; 2] {
             }
             hashes.root([0; 32])
         });
-        let (_, updating) = timed(|| forest.update(Versioned::SOURCES.len()));
+        let (_, updating) = timed(|| forest.update(sources.len()));
         [hashing - drafting, drafting + updating]
     })
 }

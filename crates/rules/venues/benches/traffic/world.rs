@@ -305,7 +305,7 @@ impl World {
             }
         }
         if self.version >= Version::V4 {
-            let [hashes, records] = crate::recording::record(batches);
+            let [hashes, records] = crate::recording::record(batches, self.venue.sources());
             self.current.hashes.0.push(hashes);
             self.current.records.0.push(records);
         }

@@ -8,6 +8,7 @@ mod conversion;
 #[allow(dead_code)]
 #[path = "../../../venue/tests/venue/desk.rs"]
 mod desk;
+mod founding;
 mod orders;
 #[path = "../../../venue/tests/venue/shadow.rs"]
 mod shadow;
