@@ -138,7 +138,12 @@ impl Traffic {
         let accounts = (0..TRADERS).map(|trader| Query::Account { account: key(trader) });
         let others =
             [Query::Risk, Query::Claims { from: 0 }, Query::Totals { peer: HOME, after: None }];
-        accounts.chain(others).map(|query| venue.query(self.context.clone(), &query)).collect()
+        let book = [Query::Book { market: BTC, depth: 20 }];
+        accounts
+            .chain(others)
+            .chain(book)
+            .map(|query| venue.query(self.context.clone(), &query))
+            .collect()
     }
 }
 
@@ -213,4 +218,38 @@ fn check_conversion(from: Version, to: Version) {
         rounds_seen.insert(rounds.min(2));
     }
     assert_eq!(rounds_seen, [0, 1, 2].into());
+}
+
+#[test]
+fn void_orders_that_have_left_a_book_do_not_come_back() {
+    let (mut traffic, old) = Traffic::new(1, Version::V5);
+    let mut old = [old];
+    // These two never act at random.
+    let (maker, taker) = (TRADERS, TRADERS + 1);
+    [maker, taker].into_iter().for_each(|trader| traffic.lock(trader, 0));
+    (0..5).for_each(|_| traffic.block(&mut old));
+    let trade = |instructions| Action::Trade { account: None, instructions };
+    let place = |side, price| {
+        let kind = OrderKind::Limit { price: Price::whole(price) };
+        Instruction::Place { order: NewOrder::new(BTC, side, Size(100_000), kind) }
+    };
+    traffic.send(key(maker), trade(vec![place(Side::Sell, 104); 40]));
+    traffic.send(key(taker), trade(vec![place(Side::Sell, 105)]));
+    traffic.block(&mut old);
+    traffic.context.allowance = 1;
+    traffic.send(key(maker), trade(vec![Instruction::CancelAll { market: None }]));
+    traffic.block(&mut old);
+    traffic.send(key(taker), trade(vec![place(Side::Buy, 104); 20]));
+    traffic.block(&mut old);
+
+    let [Versioned::V5(frozen)] = &old else { panic!("it runs version 5") };
+    assert!(!frozen.books[BTC].depth.set_aside.0.is_empty(), "no order was set aside");
+    let [mut venue] = old;
+    let before = traffic.views(&venue);
+    venue.convert_to(Version::V6);
+    assert_eq!(traffic.views(&venue), before);
+
+    (traffic.context.version, traffic.context.allowance) = (Version::V6, 200);
+    let mut venues = [reloaded(&venue), venue];
+    (0..5).for_each(|_| traffic.block(&mut venues));
 }
