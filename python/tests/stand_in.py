@@ -1,17 +1,26 @@
-"""A stand-in for a gateway, which answers whatever a test tells it to."""
+"""A stand-in for a gateway, which answers whatever a test tells it to.
+
+A client that asks for signatures gets each JSON answer under one, as from an honest replica.
+"""
 
 import json
 import threading
 import time
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from tidewater import SecretKey
+import signer
+from signer import ID
+from tidewater import SecretKey, reads
 
-KEY, BOB, ID = SecretKey(bytes(32)), SecretKey(b"\xb0" * 32).public, "07" * 16
+KEY, BOB = SecretKey(bytes(32)), SecretKey(b"\xb0" * 32).public
 ACCOUNT = f"/v1/accounts/{KEY.public}"
+OPERATORS = [SecretKey(bytes([n] * 32)) for n in range(20, 25)]
+SEATS = ", ".join(f'{{ identity = "{signer.public(it)}" }}' for it in signer.REPLICAS)
+PARTY = f"operators = {[it.public for it in OPERATORS]}, replica = [{SEATS}]"
 FILE = f"""
 id = "{ID}"
-ledger = [{{ name = "tidewater" }}, {{ name = "saltmarsh" }}]
+ledger = [{{ name = "tidewater", {PARTY} }}, {{ name = "saltmarsh", {PARTY} }}]
 market = [{{ id = 0, name = "BTC" }}]
 asset = [{{ id = 0, name = "SALT", ledger = 1 }}, {{ id = 1, name = "GOLD", ledger = 1 }}]
 """
@@ -43,9 +52,14 @@ class Gateway(BaseHTTPRequestHandler):
     """Gives each path's answer: JSON, `(status, headers, body)`, or a function that makes one."""
 
     def do_GET(self):
-        answer = self.server.answers[self.path]
-        self.server.asked.append(self.path)
-        answer = answer() if callable(answer) else answer
+        self.reply(self.answer_to(self.path))
+
+    def answer_to(self, path):
+        answer = self.server.answers[path]
+        self.server.asked.append(path)
+        return answer() if callable(answer) else answer
+
+    def reply(self, answer):
         if isinstance(answer, dict):
             answer = 200, {"Content-Type": "application/json"}, json.dumps(answer).encode()
         status, headers, body = answer
@@ -56,10 +70,22 @@ class Gateway(BaseHTTPRequestHandler):
         self.wfile.write(body)
 
     def do_POST(self):
-        signed = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        if self.path == "/v1/commands":
-            self.server.commands.append(signed["command"])
-        self.do_GET()
+        body = self.server.body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        path, sign = self.path, None
+        match path.split("/")[2:]:
+            case ["commands"]:
+                self.server.commands.append(body["command"])
+                if "tidewater-signed" in self.headers:
+                    sign = partial(signer.result, body["command"])
+            case ["ledgers", ledger, "replicas"]:
+                return self.reply(self.server.evidence(int(ledger), body))
+            case ["ledgers", ledger, "read"]:
+                query = json.loads(body["query"])
+                route = reads._ROUTES.get(query["type"], "/v1/ledgers/{ledger}/{type}")
+                path = route.format(ledger=ledger, **query)
+                sign = partial(self.server.sign_read, int(ledger), body)
+        answer = self.answer_to(path)
+        self.reply(sign(answer) if sign and isinstance(answer, dict) else answer)
 
     def log_message(self, *_):
         pass
@@ -72,6 +98,7 @@ def start(tls=None):
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         server.url = server.url.replace("http:", "https:")
     server.asked, server.commands = [], []
+    server.evidence, server.sign_read = signer.evidence, signer.read
     swapped = [asset(0, "GOLD"), asset(1, "SALT")]
     listed = [{"asset": it, "price": None, "fresh": False} for it in swapped]
     server.answers = {
@@ -83,6 +110,8 @@ def start(tls=None):
         "/v1/commands": {"done": {"type": "accepted"}},
         "/v1/feeds": (404, {}, b""),
         "/v1/revoke": (404, {}, b""),
+        "/v1/ledgers/0/outcome": (404, {}, b""),
+        "/v1/ledgers/1/outcome": (404, {}, b""),
     }
     server.socket.listen(256)
     threading.Thread(target=server.serve_forever, args=[0.01]).start()

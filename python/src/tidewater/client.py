@@ -11,8 +11,6 @@ from ssl import SSLContext
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-import aiohttp
-
 from . import feeds, models, proofs, risk, sub_accounts, treasury
 from .calls import VENUE, Call, Escorted, Releases, Step
 from .clocks import Clocks
@@ -24,10 +22,11 @@ from .files import whole_file
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey, public_key, usable_key
 from .orders import reference
-from .outcomes import Outcomes
 from .proofs.reads import ProvenReads
+from .reads import Reads
 from .sockets import Sockets
 from .transport import Incomplete, Transport, json_reader, pauses
+from .trust import Trust
 from .uptime import uptime
 from .values import (
     ClientId,
@@ -42,6 +41,7 @@ from .values import (
     named_id,
     stamp,
 )
+from .whereabouts import Whereabouts
 
 Value = TypeVar("Value")
 
@@ -69,9 +69,9 @@ class AsyncClient:
     `sub_account_key`, the key acts as that sub-account's owner, and locks from its own free funds.
 
     `deployment` is the path of the deployment file or its fingerprint, and by default comes from
-    `TIDEWATER_DEPLOYMENT`. No id that is signed then comes from a gateway, and a payment or an
-    order counts as refused only if a replica signs that. A gateway's clock may be at most
-    `clock_skew_max` ahead of this one, or of a time that the file's keys have signed.
+    `TIDEWATER_DEPLOYMENT`. Every result and every read then rests on a replica's signature, except
+    for feeds, the history and the risk routes. A gateway's clock may be at most `clock_skew_max`
+    ahead of this one, or of a time that a replica has signed.
 
     With `trusts_gateway` the client takes a gateway's word, and `deployment` may be left out or be
     only the deployment's id. `TIDEWATER_TRUSTS_GATEWAY=1` does the same if there is no file.
@@ -97,34 +97,24 @@ class AsyncClient:
         self._sockets = Sockets(self._transport)
         account = account and public_key(account)
         self._key, self._acts_for = key, account
-        if deployment is None:
-            deployment = os.environ.get("TIDEWATER_DEPLOYMENT") or None
-        self._directory = Directory(self._transport, deployment)
-        if trusts_gateway is None:
-            is_chosen = os.environ.get("TIDEWATER_TRUSTS_GATEWAY") == "1"
-            trusts_gateway = is_chosen and not self._directory.has_keys
-        if not trusts_gateway and not self._directory.has_keys:
-            raise ValueError(
-                "the client needs the deployment to check a gateway's answers. Set"
-                " TIDEWATER_DEPLOYMENT, or pass `deployment`, as the path of deployment.toml or its"
-                " fingerprint. To take the word of a gateway that you run, set"
-                " TIDEWATER_TRUSTS_GATEWAY=1 or pass `trusts_gateway=True`"
-            )
-        self._proven = ProvenReads(self._transport, self._directory, microseconds(proof_age_max))
-        skew_max = None if deployment is None else microseconds(clock_skew_max)
-        outcomes = Outcomes(self._transport, self._directory)
-        self._clocks = Clocks(self._transport, self._proven, outcomes, skew_max)
+        self._trust = trust = Trust(self._transport, deployment, trusts_gateway)
+        self._reads = reads = Reads(self._transport, trust)
+        self._directory, self._whereabouts = Directory(reads, trust), Whereabouts(reads, trust)
+        self._proven = ProvenReads(self._transport, trust, microseconds(proof_age_max))
+        skew_max = microseconds(clock_skew_max) if trust.is_pinned else None
+        signed_reads = reads if trust.has_keys else None
+        self._clocks = Clocks(self._transport, signed_reads, self._proven, skew_max)
         self._commands = Commands(
             self._transport,
             self._sockets,
             self._directory,
             self._clocks,
-            outcomes,
+            trust,
+            reads,
             key,
             account,
             microseconds(deadline),
             microseconds(order_deadline),
-            trusts_gateway,
         )
 
     async def __aenter__(self) -> Self:
@@ -136,6 +126,7 @@ class AsyncClient:
     async def close(self) -> None:
         self._transport.is_closed = True
         await self._sockets.close()
+        await self._reads.replicas.close()
         await self._transport.close()
 
     # Collateral
@@ -279,11 +270,12 @@ class AsyncClient:
         The claim is smaller than the lien if the venue had room for only part of it.
         """
         give_up, waits = uptime() + self._transport.patience, pauses()
+        home = lien_parts(lien.id)[:1]
         while uptime() < give_up:
-            collateral = await self.collateral(lien.owner)
+            collateral = await self._collateral(lien.owner, treasury.if_whole, home)
             it = next((it for it in collateral.liens if it.id == lien.id), None)
             heard = [reading.ledger for reading in collateral.ledgers if reading.at]
-            if it is None and lien_parts(lien.id)[0] in heard:
+            if it is None and home[0] in heard:
                 raise LockReturned(f"lien {lien.id} has ended; `history('lien')` says why")
             if (
                 it
@@ -303,9 +295,9 @@ class AsyncClient:
         parent, found = self._owner(account), set[str]()
         readings = (await self.collateral(parent)).ledgers
         for ledger in (id for id, reading in enumerate(readings) if reading.at):
-            path = f"/v1/ledgers/{ledger}/sub-accounts/{quote(parent, safe='')}"
+            query: Json = {"type": "sub_accounts", "parent": parent, "after": None}
             try:
-                found.update(page := await self._read(path, _each(public_key)))
+                found.update(page := await self._reads.value(ledger, query, _each(public_key)))
             except Refused as refusal:
                 # The venue does not know this query before version 4.
                 if refusal.code == "wrong_ledger":
@@ -313,7 +305,7 @@ class AsyncClient:
                 raise
             while len(page) == sub_accounts.PAGE_MAX:
                 after = page[-1]
-                page = await self._read(f"{path}?after={after}", _each(public_key))
+                page = await self._reads.value(ledger, query | {"after": after}, _each(public_key))
                 page = [key for key in page if key > after]
                 found.update(page)
         return sorted(found)
@@ -431,22 +423,24 @@ class AsyncClient:
         return await self._directory.asset(name)
 
     async def book(self, market: str | int, depth: int = 50) -> models.Book:
-        path = f"/v1/markets/{(await self.market(market)).id}/book?depth={depth}"
-        return await self._read(path, models.Book.model_validate)
+        query = {"type": "book", "market": (await self.market(market)).id, "depth": depth}
+        return await self._reads.value(VENUE, query, models.Book.model_validate)
 
     async def trades(self, market: str | int) -> list[models.Trade]:
-        path = f"/v1/markets/{(await self.market(market)).id}/trades"
-        return await self._read(path, _each(models.Trade.model_validate))
+        query = {"type": "trades", "market": (await self.market(market)).id}
+        return await self._reads.value(VENUE, query, _each(models.Trade.model_validate))
 
     async def account(self, account: str | None = None) -> models.Account:
-        return await self._read(self._path(account), models.Account.model_validate)
+        query = {"type": "account", "account": self._owner(account)}
+        return await self._reads.value(VENUE, query, models.Account.model_validate)
 
     async def margin(self, account: str | None = None) -> models.Margin:
-        return await self._read(self._path(account) + "/margin", models.Margin.model_validate)
+        query = {"type": "margin", "account": self._owner(account)}
+        return await self._reads.value(VENUE, query, models.Margin.model_validate)
 
     async def collateral(self, account: str | None = None) -> models.Collateral:
         """Where the collateral is: free, locked, claimed or in flight."""
-        return await self._transport.call(self._path(account) + "/collateral", treasury.read)
+        return await self._collateral(self._owner(account), treasury.if_whole)
 
     async def proven_account(
         self, account: str | None = None, *, since: Time = 0
@@ -684,7 +678,8 @@ class AsyncClient:
 
     async def caps(self) -> list[risk.Cap]:
         """Exposure against each of the venue's caps, fullest first."""
-        return await self._read("/v1/risk/caps", _each(risk.Cap.model_validate))
+        parse = _each(risk.Cap.model_validate)
+        return await self._transport.json("/v1/risk/caps", "value", lambda it: parse(it["value"]))
 
     async def report(self, prices: Mapping[str, Number]) -> None:
         """Reports prices by the name of their market or asset. The key must be a reporter's.
@@ -758,23 +753,39 @@ class AsyncClient:
         for it is not counted, nor is asking the other gateways once the answer is in hand. They are
         asked only if a `needed` ledger is silent, which by default is any.
         """
-        asked, path = uptime(), self._path() + "/collateral"
-        received: list[tuple[models.Collateral, float]] = []
+        asked, received = uptime(), list[tuple[models.Collateral, float]]()
 
-        async def read(gateway: str, response: aiohttp.ClientResponse) -> models.Collateral:
+        def judge(collateral: models.Collateral) -> models.Collateral:
             try:
-                return await treasury.read(gateway, response)
+                return treasury.if_whole(collateral)
             except Incomplete as answer:
                 received.append((answer.value, uptime()))
                 if needed is None or treasury.errors_of(answer.value, needed):
                     raise
                 return received[-1][0]
 
-        collateral = await self._transport.call(path, read)
+        collateral = await self._collateral(self._owner(None), judge)
         for answer, at in received:
             if answer is collateral:
                 called += uptime() - max(at - treasury.LEDGER_WAIT_SECONDS, asked)
         return collateral, called
+
+    async def _collateral(
+        self,
+        owner: str,
+        judge: Callable[[models.Collateral], models.Collateral],
+        only: Sequence[int] | None = None,
+    ) -> models.Collateral:
+        """From the first gateway whose answer `judge` takes. It may be of `only` some ledgers."""
+
+        async def ask(url: str, seconds: float, _: bool) -> models.Collateral:
+            if not self._trust.trusts_gateway:
+                return judge(await self._whereabouts.at(url, owner, only))
+            path = self._path(owner) + "/collateral"
+            return judge(await self._transport.once(url, path, treasury.read, seconds=seconds))
+
+        await self._trust.file()
+        return await self._transport.at_any(ask)
 
     def _kept(self, upkeep: Json) -> Json:
         """For another's account, a lock, top-up or extension is sent as its keeper."""
@@ -791,12 +802,8 @@ class AsyncClient:
             await self.execute(found.ledger, action, call=call)
 
     async def _preview(self, action: Json) -> models.Preview:
-        return await self._read(self._path() + "/preview", models.Preview.model_validate, action)
-
-    async def _read(
-        self, path: str, parse: Callable[[Any], Value], body: Json | None = None
-    ) -> Value:
-        return await self._transport.json(path, "value", lambda it: parse(it["value"]), body)
+        query = {"type": "preview", "account": self._owner(None), "action": action}
+        return await self._reads.value(VENUE, query, models.Preview.model_validate)
 
     def _account(self) -> str:
         if account := self._acts_for or (self._key and self._key.public):

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -11,8 +12,8 @@ from nacl.exceptions import CryptoError
 from .directory import ANSWER_SECONDS
 from .errors import FalseAnswer, TidewaterError
 from .loops import SharedReads
-from .outcomes import Outcomes
 from .proofs.reads import ProvenReads
+from .reads import Reads
 from .transport import Transport
 from .uptime import time_asleep, uptime
 from .values import unsigned
@@ -35,10 +36,14 @@ class Reading:
 
 class Clocks:
     def __init__(
-        self, transport: Transport, reads: ProvenReads, outcomes: Outcomes, skew_max: int | None
+        self, transport: Transport, reads: Reads | None, proofs: ProvenReads, skew_max: int | None
     ) -> None:
-        self._outcomes = outcomes
-        self._transport, self._reads, self._skew_max = transport, reads, skew_max
+        """There are no `reads` without the keys to check them."""
+        self._transport, self._skew_max = transport, skew_max
+        # A certified state serves where a trusted gateway is too old to bring signed reads.
+        self._signed_stamps: list[Callable[[int], Awaitable[int]]] = [proofs.stamp]
+        if reads:
+            self._signed_stamps.insert(0, partial(_signed_stamp, reads))
         self._proven: dict[int, Reading] = {}
         self._readings: dict[int, Reading] = {}
         self._shared = SharedReads()
@@ -73,10 +78,7 @@ class Clocks:
         ahead = reading.stamp - time.time_ns() // 1_000
         if self._skew_max is None or ahead <= self._skew_max:
             return
-        # A certified state still serves once every replica in the file has been replaced.
-        signers = [self._outcomes.stamp] if self._outcomes.can_check(ledger) else []
-        sources = [*signers, self._reads.stamp]
-        untried, least = iter(sources), reading.stamp - self._skew_max
+        untried, least = iter(self._signed_stamps), reading.stamp - self._skew_max
         while not (it := self._proven.get(ledger)) or it.stamp_at(reading.taken) < least:
             if (source := next(untried, None)) is None:
                 raise FalseAnswer(
@@ -87,3 +89,7 @@ class Clocks:
             with suppress(*_NO_PROOF):
                 stamp = await asyncio.wait_for(source(ledger), ANSWER_SECONDS)
                 self._proven[ledger] = Reading(stamp, uptime())
+
+
+async def _signed_stamp(reads: Reads, ledger: int) -> int:
+    return await reads.signed(ledger, {"type": "versions"}, lambda it: unsigned(it["at"]["stamp"]))

@@ -10,7 +10,7 @@ from typing import Any, Literal, Self
 
 from pydantic import ValidationError
 
-from .errors import FalseAnswer, Refused
+from .errors import FalseAnswer
 from .fingerprints import file_with
 from .models import Listings, Model
 from .values import Json
@@ -38,6 +38,8 @@ class Deployment(Names):
     protocol: Json = {}
     later: Names = Names()
     added_links: list[list[str]] = []
+    later_operators: dict[str, list[str]] = {}
+    """By a ledger's name, from the file that `tidewater operator refresh` keeps beside this one."""
 
     def links_from(self, source: int) -> dict[int, list[str]]:
         """The keys with which a ledger began each of its links, by the other end."""
@@ -50,10 +52,10 @@ class Deployment(Names):
         added = zip(reversed(ends), reversed(self.added_links), strict=False)
         return dict.fromkeys(ends, keys) | dict(added)
 
-    def identities(self, ledger: int) -> list[str]:
-        """Of a ledger's replicas."""
-        replicas = self.ledger[ledger].get("replica", []) if 0 <= ledger < len(self.ledger) else []
-        return [it["identity"].lower() for it in replicas]
+    @property
+    def founders(self) -> int:
+        """How many ledgers it was founded with, counting the venue."""
+        return len(self.ledger) - len(self.added_links)
 
     def names(self, kind: Kind) -> list[Name]:
         return [*getattr(self, kind), *getattr(self.later, kind)]
@@ -85,63 +87,33 @@ class DeploymentFile:
         """The file with that fingerprint, if a gateway's `copy` is that one or a later one."""
         if (found := file_with(fingerprint, copy)) is None:
             return None
-        deployment = Deployment.model_validate(found)
+        deployment = Deployment.model_validate(found | {"later_operators": {}})
         return cls(f"the file with the fingerprint {fingerprint}", lambda: deployment)
 
-    def require(self, kind: Kind, name: str | int) -> Name:
-        """Reads the file again before it gives up, in case it has been refreshed."""
-        if found := self.deployment.find(kind, name):
-            return found
-        if found := (newer := self._read_again()).find(kind, name):
-            return found
-        known = ", ".join(it.name for it in newer.names(kind))
-        advice = "If it was listed later, add it with `tidewater operator refresh`"
-        message = f"{self._name} has no {kind} {name!r}; it has {known}. {advice}"
-        raise Refused({"code": f"unknown_{kind}", "message": message})
-
-    def identities(self, ledger: int, read_again: bool) -> list[str]:
-        if read_again:
-            with suppress(OSError, ValueError):
-                self._read_again()
-        return [] if self.lacks(ledger) else self.deployment.identities(ledger)
-
-    def lacks(self, ledger: int) -> bool:
-        """Reads the file again before it says so, since the ledger may have been added."""
+    def current_ledger(self, ledger: int) -> Json | None:
+        """Its replicas and latest operators. The file is read again, in case it was refreshed."""
+        with suppress(OSError, ValueError):
+            self._read_again()
         if ledger >= len(self.deployment.ledger):
-            with suppress(OSError, ValueError):
-                self._read_again()
-        return ledger >= len(self.deployment.ledger)
+            return None
+        info = self.deployment.ledger[ledger]
+        later = self.deployment.later_operators.get(info.get("name", ""))
+        return info | {"operators": later} if later else info
 
     def check_listings(self, listings: Listings) -> None:
-        """Raises if a gateway gives a name or an id of this file another meaning."""
-        if self._conflict_with(listings):
-            self._read_again()
-        if claim := self._conflict_with(listings):
-            advice = "After a restore, run `tidewater operator refresh`"
-            raise FalseAnswer(f"the gateway lists {claim}, and {self._name} does not. {advice}")
-
-    def _conflict_with(self, listings: Listings) -> str | None:
+        """Raises if a name or an id of the founding has another meaning. No restore does that."""
         listed: dict[Kind, list[tuple[int, str, int]]] = {
             "market": [(it.market.id, it.market.name, 0) for it in listings.markets],
             "asset": [(it.asset.id, it.asset.name, it.asset.ledger) for it in listings.assets],
         }
         for kind, claims in listed.items():
-            by_id = {it.id: it for it in self.deployment.names(kind)}
+            by_id = {it.id: it for it in getattr(self.deployment, kind)}
             by_name = {it.name.lower(): it for it in by_id.values()}
             for id, name, ledger in claims:
                 known = by_id.get(id) or by_name.get(name.lower())
                 if known and (known.id, known.name, known.ledger) != (id, name, ledger):
-                    return f"{name} as {kind} {id} of ledger {ledger}"
-        return None
-
-    def check_action(self, ledger: int, action: Json) -> None:
-        """Refuses an id that the file lacks, since only a gateway can have supplied it."""
-        if self.lacks(ledger):
-            advice = "If it was added later, run `tidewater operator refresh`"
-            message = f"{self._name} has no ledger {ledger}. {advice}"
-            raise Refused({"code": "unknown_ledger", "message": message})
-        for kind, id in listed_ids(action):
-            self.require(kind, id)
+                    claim = f"{name} as {kind} {id} of ledger {ledger}"
+                    raise FalseAnswer(f"the gateway lists {claim}, and {self._name} does not")
 
     def _read_again(self) -> Deployment:
         if (newer := self._read()).id != self.id:
@@ -152,7 +124,13 @@ class DeploymentFile:
 
 def _read(path: Path) -> Deployment:
     try:
-        return Deployment.model_validate(tomllib.loads(path.read_text("utf-8-sig")))
+        fields = tomllib.loads(path.read_text("utf-8-sig"))
+        if (beside := path.with_suffix(".operators.toml")).exists():
+            later = tomllib.loads(beside.read_text("utf-8-sig"))
+            if later.get("deployment") != fields.get("id"):
+                raise ValueError(f"{beside} is of another deployment; delete it")
+            fields["later_operators"] = later.get("operators", {})
+        return Deployment.model_validate(fields)
     except (tomllib.TOMLDecodeError, UnicodeDecodeError, ValidationError) as error:
         raise ValueError(f"{path} is not a deployment file: {error}") from None
 

@@ -1,21 +1,17 @@
-"""What names mean: by the deployment file if there is one, and otherwise by the gateway."""
+"""What names mean: by the deployment file for the founding, and by the ledgers since."""
 
 import asyncio
-import os
-import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
 from typing import TypeVar
 
-import aiohttp
-
-from .deployment import Deployment, DeploymentFile, Kind, Name, is_called, listed_ids
-from .errors import FalseAnswer, Refused, Unreachable
-from .fingerprints import with_listings
+from .calls import VENUE
+from .deployment import Kind, Name, is_called, listed_ids
+from .errors import Refused, Unreachable
 from .loops import SharedReads
 from .models import Asset, Listings, Market
-from .transport import NO_ANSWER, Incomplete, Transport, json_reader, read_json
+from .reads import Reads
+from .trust import Trust
 from .uptime import uptime
 from .values import Json, NamedId, unsigned
 
@@ -25,20 +21,14 @@ KEPT_SECONDS = 1.0
 """How long an id from after the founding is believed. A restore and a new listing take longer."""
 ELECTIONS_MAX = 1_000
 """Only a restore changes what an id names, and it skips a thousand times as many terms as this."""
-SMALL_READ = f"/v1/accounts/{'0' * 64}/margin"
+SMALL_READ = {"type": "margin", "account": "0" * 64}
 
 Listed = TypeVar("Listed", Market, Asset)
 
 
 class Directory:
-    def __init__(self, transport: Transport, deployment: str | os.PathLike[str] | None) -> None:
-        """`deployment` is the path of the file, its fingerprint, or only the deployment's id."""
-        self._transport = transport
-        self._shared = SharedReads()
-        self._id: str | None = None
-        self._fingerprint: str | None = None
-        self._file: DeploymentFile | None = None
-        self._gateways_copy: Deployment | None = None
+    def __init__(self, reads: Reads, trust: Trust) -> None:
+        self._reads, self._trust, self._shared = reads, trust, SharedReads()
         self._listings = Listings(markets=[], assets=[])
         self._listed_at = 0.0
         self._listed_in: int | None = None
@@ -47,39 +37,11 @@ class Directory:
         """When each ledger was last asked what its ids are called, and what it said."""
         self._first_names: dict[tuple[Kind, int], str] = {}
         """What each id was called when this client first met it, and so what a bare id means."""
-        if isinstance(deployment, str) and re.fullmatch("[0-9a-fA-F]{32}", deployment):
-            self._id = deployment
-        elif isinstance(deployment, str) and re.fullmatch("[0-9a-fA-F]{64}", deployment.strip()):
-            self._fingerprint = deployment.strip()
-        elif deployment is not None:
-            self._trust(DeploymentFile.at(deployment))
-
-    @property
-    def has_keys(self) -> bool:
-        return bool(self._file or self._fingerprint)
-
-    async def file(self) -> DeploymentFile | None:
-        """The file that the client was given. One that a fingerprint names is fetched first."""
-        if self._fingerprint and not self._file:
-            await self._shared.refresh("file", lambda: not self._file, self._fetch_file)
-        return self._file
-
-    async def deployment_id(self) -> str:
-        await self.file()
-        if self._id is None:
-            self._id = (await self._deployment()).id
-        return self._id
-
-    def identities(self, ledger: int, read_again: bool = False) -> list[str]:
-        return self._file.identities(ledger, read_again) if self._file else []
-
-    def file_lacks(self, ledger: int) -> bool:
-        return self._file is not None and self._file.lacks(ledger)
+        self._has_file_names = False
 
     async def check_action(self, ledger: int, action: Json) -> None:
-        """Refuses an id that the file lacks, or that `ledger` has given to another name."""
-        if file := await self.file():
-            file.check_action(ledger, action)
+        """Refuses an id that `ledger` has given to another name."""
+        await self._note_file_names()
         for kind, id in listed_ids(action):
             if await self._is_founding(kind, id):
                 continue
@@ -100,8 +62,9 @@ class Directory:
 
     async def listings(self) -> Listings:
         asked = uptime()
-        listings, term = await self._transport.json("/v1/listings", "value", _listings_in)
-        if file := await self.file():
+        await self._note_file_names()
+        listings, term = await self._reads.whole(VENUE, {"type": "listings"}, _listings_in)
+        if file := await self._trust.file():
             file.check_listings(listings)
         self._listings, self._listed_at = listings, asked
         self._listed_in = term
@@ -145,36 +108,22 @@ class Directory:
         self._require_unchanged("asset", name, found)
         return found
 
-    def _trust(self, file: DeploymentFile) -> None:
-        self._file, self._id = file, file.id
-        self._first_names = _by_id(file.deployment.names("market"), file.deployment.names("asset"))
-
-    async def _fetch_file(self) -> None:
-        async def read(url: str, response: aiohttp.ClientResponse) -> DeploymentFile | None:
-            copy = await read_json(response, "ledger")
-            if file := with_fingerprint(copy):
-                return file
-            # The gateway's file may be from before the listings that the fingerprint covers.
-            with suppress(Refused, LookupError, TypeError, *NO_ANSWER):
-                listed = await self._transport.once(url, "/v1/listings", json_reader("value", dict))
-                if file := with_fingerprint(with_listings(copy, listed["value"])):
-                    return file
-            raise Incomplete(None, extent=0)
-
-        with_fingerprint = partial(DeploymentFile.with_fingerprint, self._fingerprint or "")
-        if (file := await self._transport.call("/v1/deployment", read)) is None:
-            raise FalseAnswer(
-                f"no gateway has a deployment file with the fingerprint {self._fingerprint};"
-                " if a replica has been replaced, ask the operators for the new one"
-            )
-        self._trust(file)
+    async def _note_file_names(self) -> None:
+        """A bare id means what the file calls it, whatever a ledger says later."""
+        if (file := await self._trust.file()) and not self._has_file_names:
+            known = file.deployment.names
+            self._first_names = _by_id(known("market"), known("asset"))
+            self._has_file_names = True
 
     async def _held_asset(self, name: str | int) -> Name | Asset:
-        if file := await self.file():
-            return file.require("asset", name)
-        deployment = await self._deployment()
+        await self._note_file_names()
+        deployment = await self._trust.deployment()
         if found := deployment.find("asset", name):
-            return found
+            if await self._is_founding("asset", found.id):
+                return found
+            # A restore may have given its id to another.
+            if (await self._names_at(found.ledger)).get(("asset", found.id)) == found.name:
+                return found
         with suppress(TimeoutError, Unreachable):
             return await asyncio.wait_for(self.asset(name), ANSWER_SECONDS)
         held = await asyncio.gather(*map(self._assets_of, range(1, len(deployment.ledger))))
@@ -193,7 +142,7 @@ class Directory:
 
     async def _supplied(self, ledger: int) -> list[Asset]:
         asked = uptime()
-        assets = await self._transport.json(f"/v1/ledgers/{ledger}/supply", "value", _assets_in)
+        assets = await self._reads.whole(ledger, {"type": "supply"}, _assets_in)
         self._note_names(ledger, asked, _by_id([], assets))
         return assets
 
@@ -226,15 +175,14 @@ class Directory:
         """They are long, so they are read again only if a small read's term shows a restore."""
         if self._listed_in is not None:
             asked = uptime()
-            term = await self._transport.json(SMALL_READ, "at", _term_of)
+            term = await self._reads.whole(VENUE, SMALL_READ, _term_of)
             if 0 <= term - self._listed_in < ELECTIONS_MAX:
                 self._names[0] = asked, self._names[0][1]
                 return
         await self.listings()
 
     async def _is_founding(self, kind: Kind, id: int) -> bool:
-        deployment = self._file.deployment if self._file else await self._deployment()
-        return deployment.is_founding(kind, id)
+        return (await self._trust.deployment()).is_founding(kind, id)
 
     async def _renew(self, kind: Kind, id: int) -> None:
         """Reads the listings again if `id` may have changed. History outlasts a silent venue."""
@@ -246,24 +194,11 @@ class Directory:
             except (TimeoutError, Unreachable):
                 self._listed_at = uptime()
 
-    async def _deployment(self) -> Deployment:
-        async def read() -> None:
-            parse = Deployment.model_validate
-            self._gateways_copy = await self._transport.json("/v1/deployment", "ledger", parse)
-
-        await self._shared.refresh("deployment", lambda: self._gateways_copy is None, read)
-        assert self._gateways_copy is not None
-        return self._gateways_copy
-
     async def _find(
         self, kind: Kind, name: str | int, among: Callable[[Listings], list[Listed]]
     ) -> Listed:
-        file = await self.file()
-
         def search(listings: Listings) -> Listed | None:
-            # The id comes from the file, and only the terms from the gateway.
-            wanted = file.require(kind, name).id if file else name
-            return next((it for it in among(listings) if is_called(it.id, it.name, wanted)), None)
+            return next((it for it in among(listings) if is_called(it.id, it.name, name)), None)
 
         if found := search(self._listings):
             await self._renew(kind, found.id)

@@ -176,21 +176,23 @@ _action: Encoder = _choice(
     ),
     revoke=_record(orders=_list(_record(deadline=_u64, digest=_hex(8)))),
 )
-_command = _record(
-    deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64, action=_action
-)
+_header = _record(deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64)
 
 
 def signing_bytes(command: Json) -> bytes:
-    return b"tidewater/command/1\0" + _command(command)
+    return b"tidewater/command/1\0" + _header(command) + _action(command["action"])
 
 
 command_id_bytes = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))
 
 
 def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, receipt: str) -> bytes:
-    subject, text = _id(deployment) + _u16(ledger) + command_id_bytes(command), receipt.encode()
+    subject, text = ledger_bytes(deployment, ledger) + command_id_bytes(command), receipt.encode()
     return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text
+
+
+def ledger_bytes(deployment: str, ledger: int) -> bytes:
+    return _id(deployment) + _u16(ledger)
 
 
 def secret_bytes(deadline: int, secret: bytes) -> bytes:
@@ -214,6 +216,31 @@ def _key_set(keys: list[str]) -> bytes:
 _replica = _record(
     identity=_key, peer_address=_text, client_address=_text, metrics_address=_text, generation=_u64
 )
+_operations = {
+    "set_operators": (5, _record(operators=_key_set)),
+    "replace_replica": (6, _record(replica=_integer(1), **{"with": _replica})),
+}
+_proposals = {
+    "operate": (12, _record()),
+    "propose": (13, _record(basis=_optional(_hex(32)), restored=_optional(_u64))),
+}
+
+
+def _mandate(action: Json) -> bytes:
+    (tag, rest), operation = _proposals[action["type"]], action["operation"]
+    kind, fields = _operations[operation["type"]]
+    return bytes([tag, kind]) + fields(operation) + rest(action)
+
+
+def mandate_bytes(command: Json) -> bytes:
+    """What the operators signed to replace a replica or themselves."""
+    return b"tidewater/command/1\0" + _header(command) + _mandate(command["action"])
+
+
+def basis_bytes(operators: list[str]) -> bytes:
+    return b"tidewater/basis/1\0" + _key_set(operators)
+
+
 _market = _record(
     id=_u16,
     name=_text,

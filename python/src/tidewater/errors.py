@@ -56,7 +56,7 @@ class Closed(Unreachable):
 
 
 class FalseAnswer(TidewaterError):
-    """An answer contradicts its proof, the deployment file or the clock. Nothing was signed."""
+    """An answer contradicts its signature, its proof, the deployment file or the clock."""
 
 
 class LockReturned(TidewaterError):

@@ -162,6 +162,9 @@ class Lien(Model):
     owner: str
     asset: int
     expiry: int
+    """The owner's date. Credit stops before it, and a healthy venue frees the lien by then."""
+    end: int | None = None
+    """When it returns without the venue's consent. With no overtime, that is at its `expiry`."""
     locked: Decimal
     remaining: Decimal
     seized: Decimal
@@ -444,6 +447,9 @@ class LienWhereabouts(Model):
     claim: Claim | None
     link_fresh: bool | None
     time_left: Span | None
+    """Until it expires."""
+    time_to_end: Span | None = None
+    """Until it returns by itself."""
     renew_within: Span | None
     in_flight: InFlight | None
 

@@ -23,9 +23,10 @@ from itertools import takewhile
 
 import aiohttp
 
+from .actions import only_cancels, opens_risk
 from .errors import Closed, Refused, Unreachable, unsent
-from .outcomes import is_harmful_twice, opens_risk
-from .results import require_readable
+from .reports import REPORT_TYPES
+from .results import SIGNED_RESULT, Said, said_in
 from .sockets import MESSAGE_BYTES_MAX, Socket, Sockets
 from .transport import (
     ATTEMPT_SECONDS,
@@ -33,25 +34,22 @@ from .transport import (
     OF_ONE_GATEWAY,
     Shed,
     Transport,
+    parse_object,
     pauses,
     raise_problem,
-    read_json,
 )
 from .uptime import uptime
 from .values import Json
 
 IN_FLIGHT_BYTES_MAX = 512 << 10
 """Half of what a gateway takes from one connection, so that a burst waits here and is not shed."""
-COMMAND_BYTES_MAX = MESSAGE_BYTES_MAX - 64
+COMMAND_BYTES_MAX = MESSAGE_BYTES_MAX - 96
 """Leaves room for the message's other fields. A longer command goes by HTTP."""
 ELSEWHERE = (*OF_ONE_GATEWAY, "other_site", "wrong_deployment")
 """Refusals that another gateway need not repeat."""
 AMPLE_SHARE = 1 / 3
 """A gateway is left if a command expires there although it had this much of its life left, or
 after a round trip that long. One that had already waited elsewhere says nothing about it."""
-
-Answer = Json | Refused
-"""What a gateway says was done, or its refusal."""
 
 
 class NotResent(Unreachable):
@@ -77,7 +75,7 @@ class _Fate(IntEnum):
 class _Command:
     signed: Json
     text: str
-    answer: asyncio.Future[tuple[str, Answer]]
+    answer: asyncio.Future[Said]
     """It is cancelled if its caller stops waiting."""
     gives_up: float
     expires: float
@@ -92,9 +90,9 @@ class _Command:
     def may_still_run(self) -> bool:
         return not self.was_only_shed and uptime() <= self.expires
 
-    def settle(self, url: str, answer: Answer) -> None:
+    def settle(self, said: Said) -> None:
         if not self.answer.done():
-            self.answer.set_result((url, answer))
+            self.answer.set_result(said)
 
     def fail(self, error: Exception) -> None:
         if not self.answer.done():
@@ -122,9 +120,9 @@ class _Copy:
     def hear(self, message: Json, _: int) -> None:
         status, body = message.get("status", 0), message.get("body")
         try:
-            if status != 200 or not isinstance(body, dict) or "done" not in body:
+            if status != 200:
                 raise_problem(status, json.dumps(body).encode(), self.were_others_shed)
-            self.accept(body["done"])
+            self.accept(body)
         except Refused as refusal:
             self.refuse(refusal, is_by_ledger=isinstance(body, dict) and "block" in body)
         except Shed as error:
@@ -148,12 +146,17 @@ class _Copy:
         self.error = cause
         self._on_end(self)
 
-    def accept(self, done: Json) -> None:
-        require_readable(self.command.signed["command"], done)
-        self.fate = _Fate.DECIDED
-        self.command.settle(self._url, done)
+    def accept(self, body: object) -> None:
+        said = said_in(self._url, self.command.signed["command"], body)
+        if isinstance(said.answer, Refused):
+            self.refuse(said.answer, is_by_ledger=True, envelope=said.envelope)
+        else:
+            self.fate = _Fate.DECIDED
+            self.command.settle(said)
 
-    def refuse(self, refusal: Refused, is_by_ledger: bool = False) -> None:
+    def refuse(
+        self, refusal: Refused, is_by_ledger: bool = False, envelope: Json | None = None
+    ) -> None:
         refusal.gateway = self._url
         if refusal.code == "overloaded" and self.were_others_shed:
             self.blames_gateway = opens_risk(self.command.signed["command"]["action"])
@@ -162,16 +165,20 @@ class _Copy:
             self.blames_gateway = had > self.command.life * AMPLE_SHARE
         self.fate = _Fate.DECIDED if is_by_ledger else _Fate.TURNED_AWAY
         self.command.refused_by.add(self._url)
-        if refusal.code in ELSEWHERE and not self.command.refused_by.issuperset(self._others):
+        is_local = envelope is None and refusal.code in ELSEWHERE
+        if is_local and not self.command.refused_by.issuperset(self._others):
             self.error, self.command.was_only_shed = refusal, self.were_others_shed
         else:
-            self.command.settle(self._url, refusal)
+            self.command.settle(Said(self._url, refusal, envelope))
 
 
 class _Round:
     """The copies that go to one gateway, until none is in flight."""
 
-    def __init__(self, transport: Transport, url: str, changed: asyncio.Event) -> None:
+    def __init__(
+        self, transport: Transport, url: str, signed_results: bool, changed: asyncio.Event
+    ) -> None:
+        self._signed_results = signed_results
         self.url, self._transport, self._changed = url, transport, changed
         self._socket: Socket | None = None
         self._in_flight: OrderedDict[_Copy, None] = OrderedDict()
@@ -190,11 +197,12 @@ class _Round:
         copy = self._copy_of(command)
 
         async def read(_: str, response: aiohttp.ClientResponse) -> None:
-            copy.accept((await read_json(response, "done"))["done"])
+            copy.accept(parse_object(await response.read()))
 
+        is_first, headers = copy.were_others_shed, SIGNED_RESULT if self._signed_results else None
         try:
             await self._transport.once(
-                self.url, "/v1/commands", read, command.signed, copy.were_others_shed, seconds
+                self.url, "/v1/commands", read, command.signed, is_first, seconds, headers
             )
         except Refused as refusal:
             copy.refuse(refusal)
@@ -215,7 +223,7 @@ class _Round:
         while True:
             while socket.is_open and not self.is_over and (command := take(self._room())):
                 copy = self._copy_of(command)
-                copy.id = socket.command(command.text, copy)
+                copy.id = socket.command(command.text, self._signed_results, copy)
             if not self._in_flight:
                 return
             if clock() >= self._moved_at + seconds:
@@ -254,20 +262,18 @@ class _Round:
 
 
 class Outbox:
-    def __init__(self, transport: Transport, sockets: Sockets) -> None:
-        self._transport, self._sockets = transport, sockets
+    def __init__(self, transport: Transport, sockets: Sockets, signed_results: bool) -> None:
+        self._transport, self._sockets, self._signed_results = transport, sockets, signed_results
         self._waiting: deque[_Command] = deque()
         self._sending: asyncio.Task[None] | None = None
         self._instead_of: dict[str, str] = {}
         """Where commands go while the client's gateway is one that refuses this ledger's."""
         self._changed = asyncio.Event()
         self._urgent = asyncio.Event()
-        """Set by a new cancel or the like, which does not wait out a pause between rounds."""
+        """Set by a new cancel or price report, which does not wait out a pause between rounds."""
 
-    def send(
-        self, signed: Json, expires: float | None, life: float
-    ) -> asyncio.Future[tuple[str, Answer]]:
-        """Queues a command, for a gateway's address and its answer.
+    def send(self, signed: Json, expires: float | None, life: float) -> asyncio.Future[Said]:
+        """Queues a command, for a gateway's answer.
 
         A new command `expires` at that `uptime()`. `None` is for one that may have been
         sent before, and is taken to have its whole `life` left. The error is `Refused` only if no
@@ -283,7 +289,7 @@ class Outbox:
             is_unsent=expires is not None,
             was_only_shed=expires is not None,
         )
-        if not is_harmful_twice(signed["command"]["action"]):
+        if only_cancels(action := signed["command"]["action"]) or action["type"] in REPORT_TYPES:
             self._urgent.set()
         self._waiting.append(command)
         self._changed.set()
@@ -325,7 +331,7 @@ class Outbox:
             socket = await self._sockets.for_commands(url, seconds)
         except TimeoutError as error:
             return error
-        round = _Round(self._transport, url, self._changed)
+        round = _Round(self._transport, url, self._signed_results, self._changed)
         if first := self._first():
             if socket and len(first.text) <= COMMAND_BYTES_MAX:
                 await round.stream(socket, self._take, seconds)

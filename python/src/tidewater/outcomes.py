@@ -1,182 +1,137 @@
-"""Checks a gateway's word that a command did not run.
+"""Decides what became of a command, by the rules in docs/outcome-cases.json.
 
-A gateway that passed a command on and called it refused would have its client sign another, and
-both would run. So such an answer counts only once a replica has signed it.
+A gateway could drop a command and call it done, or pass it on and call it refused. So unless it is
+trusted, only a receipt that a replica has signed counts.
 """
 
 import asyncio
 import hashlib
 import json
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any
 
 import aiohttp
-from nacl.exceptions import CryptoError
-from nacl.signing import VerifyKey
 
+from .actions import is_inadmissible, opens_risk
+from .answers import signer_of, signer_of_result
 from .calls import VENUE
-from .directory import Directory
 from .encoding import outcome_bytes, signing_bytes
-from .errors import Refused, Unreachable
+from .errors import Refused, Unreachable, reading_answer
+from .replicas import Replicas, unsigned
+from .results import SIGNED_RESULT, Answer, Said, answer_in, said_in
 from .revocations import Revocations
-from .sub_accounts import inner_type
-from .transport import NO_ANSWER, Transport, parse_object, pauses, read_json
+from .transport import NO_ANSWER, Transport, Unsettled, json_reader, parse_object, pauses
+from .trust import Trust
 from .uptime import uptime
-from .values import Json, millionths
-
-HARMLESS_TWICE = ("report", "timed_report", "extend", "dead_mans_switch", "approve_agent", "prefer")
-PLACING = ("place", "place_with")
-LENGTHS_MAX = {"instructions": 100, "grants": 1_000}
-_NO_COMMAND = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}
-
-
-def is_harmful_twice(action: Json) -> bool:
-    """Whether a second such command would add to what the first did."""
-    if action["type"] == "trade":
-        return any(it["type"] in PLACING for it in action["instructions"])
-    return inner_type(action) not in HARMLESS_TWICE
-
-
-def opens_risk(action: Json) -> bool:
-    """Whether it places or changes an order that may add to a position."""
-    return action.get("type") == "trade" and any(
-        it["type"] in ("amend", "modify", "protect_group")
-        or (it["type"] in PLACING and not it["order"].get("reduce_only"))
-        for it in action["instructions"]
-    )
-
-
-def is_inadmissible(action: Json) -> bool:
-    """Whether no ledger would take it, which is plain without asking one."""
-    lists = [(action[name], most) for name, most in LENGTHS_MAX.items() if name in action]
-    return any(not 0 < len(items) <= most for items, most in lists)
-
-
-def leaves_undone(action: Json, done: Json) -> bool:
-    """Whether `done` says that some of an order neither traded nor rests."""
-    results = iter(done.get("results", ()))
-    for instruction in action.get("instructions", ()):
-        result: Json = next(results, {})
-        if instruction["type"] in PLACING:
-            order = instruction["order"]
-            is_held = order.get("trigger") or instruction.get("options", {}).get("trail")
-            may_wait = is_held or order["kind"]["type"] in ("limit", "post_only")
-            parts = ("filled", "open") if may_wait else ("filled",)
-            placed = sum(millionths(result.get(part, 0)) for part in parts)
-            if result.get("type") != "placed" or placed != millionths(order["size"]):
-                return True
-    return False
-
-
-def agree(first: Any, second: Any) -> bool:
-    """Whether two answers differ at most in their messages, in which a gateway names ledgers."""
-    if isinstance(first, dict) and isinstance(second, dict):
-        fields = (first.keys() | second.keys()) - {"message"}
-        return all(agree(first.get(it), second.get(it)) for it in fields)
-    if isinstance(first, list) and isinstance(second, list):
-        return len(first) == len(second) and all(map(agree, first, second))
-    return bool(first == second)
-
-
-@dataclass(frozen=True)
-class SignedOutcome:
-    stamp: int
-    """The ledger's clock has come at least this far."""
-    receipt: Json | None
-    """It has `done` or `error`. There is none while the command may still run."""
+from .values import Json
 
 
 class Outcomes:
-    """Asks for replicas' signatures, which are believed only under the deployment file's keys."""
+    def __init__(self, transport: Transport, trust: Trust, replicas: Replicas) -> None:
+        self._transport, self._trust, self._replicas = transport, trust, replicas
+        self._revocations = Revocations(transport, trust, replicas)
 
-    def __init__(self, transport: Transport, directory: Directory) -> None:
-        self._transport, self._directory = transport, directory
-        self._revocations = Revocations(transport, directory)
+    def prepare(self, ledger: int) -> None:
+        if not self._trust.trusts_gateway:
+            self._replicas.prepare(ledger, self._transport.url)
 
-    def can_check(self, ledger: int) -> bool:
-        """Whether only a signature counts, as it does for a ledger that the file lacks."""
-        return bool(self._directory.identities(ledger)) or self._directory.file_lacks(ledger)
+    async def confirm(self, signed: Json, said: Said) -> Answer:
+        """The true answer, in place of what was `said`. Raises `Unreachable` if there is none."""
+        command, claim = signed["command"], said.answer
+        if self._trust.trusts_gateway or await self._is_signed(command, said):
+            return claim
+        if isinstance(claim, Refused):
+            if may_run(claim) or is_inadmissible(command["action"]):
+                return claim
+            if claim.code == "deadline_passed" and await self._revoke(command):
+                return claim
+        if said.envelope or not isinstance(claim, Refused):
+            self._transport.leave(said.gateway)
 
-    async def receipt(self, url: str, command: Json) -> Json | None:
-        return (await self._ask(url, command["ledger"], _id_of(command))).receipt
-
-    async def revoke(self, command: Json) -> bool:
-        """Whether it is an order that opens risk, and a replica signs that it can now never run."""
-        is_order = command["ledger"] == VENUE and opens_risk(command["action"])
-        return is_order and await self._revocations.revoke(_id_of(command))
+        cause = ""
+        for url in [said.gateway, *self._transport.others(said.gateway)]:
+            try:
+                if url != said.gateway:
+                    again = await self._send_once(url, signed)
+                    if again and await self._is_signed(command, again):
+                        self._transport.leave(said.gateway)
+                        return again.answer
+                if (answer := await self._ask(url, command)) is not None:
+                    return answer
+            except NO_ANSWER as error:
+                cause = f" ({error or 'no answer'})"
+        words = claim if isinstance(claim, Refused) else "that it ran"
+        raise Unreachable(f"{said.gateway} says {words}, but no replica confirms it{cause}")
 
     async def watch(
         self, command: Json, was_shed: bool, expires: float, gives_up: float
-    ) -> tuple[str, Json] | None:
-        """A gateway's address and its unchecked word of a receipt, without sending the command.
+    ) -> Answer | None:
+        """The answer, without sending the command.
 
-        One that has not run has a receipt only once it `expires`. But an order that `was_shed` is
+        One that has not run has an answer only once it `expires`. But an order that `was_shed` is
         revoked, and the result is `None` once a replica has signed that it can never run.
         """
-        ledger, waits = command["ledger"], pauses()
-        body = {"command": _id_of(command), "replicas": self._directory.identities(ledger)}
-
-        async def read(url: str, response: aiohttp.ClientResponse) -> tuple[str, Json]:
-            return url, parse_object(str((await read_json(response, "receipt"))["receipt"]))
-
-        while not (was_shed and await self.revoke(command)):
-            try:
-                url, receipt = await self._transport.call(_route(ledger), read, body)
-            except Refused as refusal:
-                raise Unreachable(f"its outcome could not be read: {refusal}") from refusal
-            match receipt:
-                case {"done": _} | {"error": {"code": str()}}:
-                    return url, receipt
+        waits = pauses()
+        while not (was_shed and await self._revoke(command)):
+            answer = await self._transport.at_any(lambda url, *_: self._ask(url, command))
+            if answer is not None:
+                return answer
             if max(expires, uptime()) > gives_up:
                 raise Unreachable("it was not sent again, and it may still run")
             await asyncio.sleep(max(expires - uptime(), 0) + next(waits))
         return None
 
-    async def stamp(self, ledger: int) -> int:
-        return (await self._ask(self._transport.url, ledger, _NO_COMMAND)).stamp
-
-    async def _ask(self, url: str, ledger: int, id: Json) -> SignedOutcome:
-        """Raises `Unreachable` unless the gateway at `url` brings a good signature."""
-        deployment, known = (
-            await self._directory.deployment_id(),
-            self._directory.identities(ledger),
+    async def _is_signed(self, command: Json, said: Said) -> bool:
+        if said.envelope is None:
+            return False
+        deployment, ledger = await self._trust.deployment_id(), command["ledger"]
+        signer = signer_of_result(deployment, ledger, _digest_of(command), said.envelope)
+        return signer is not None and await self._transport.at_any(
+            lambda url, *_: self._replicas.believes(ledger, url, signer)
         )
+
+    async def _revoke(self, command: Json) -> bool:
+        """Whether it is an order that opens risk, and a replica signs that it can now never run."""
+        is_order = command["ledger"] == VENUE and opens_risk(command["action"])
+        return is_order and await self._revocations.revoke(_id_of(command))
+
+    async def _ask(self, url: str, command: Json) -> Answer | None:
+        """What a replica has signed. There is nothing while the command may still run."""
+        ledger, id, is_checked = command["ledger"], _id_of(command), not self._trust.trusts_gateway
+        known = await self._replicas.believed(ledger, url) if is_checked else []
+        route, body = f"/v1/ledgers/{ledger}/outcome", {"command": id, "replicas": known}
         try:
-            answer = await self._transport.once(
-                url,
-                _route(ledger),
-                lambda _, response: read_json(response, "signature"),
-                {"command": id, "replicas": known},
+            told = await self._transport.once(url, route, json_reader("receipt", dict), body)
+        except Refused as refusal:
+            raise unsigned(refusal) from refusal
+        deployment = await self._trust.deployment_id()
+        with reading_answer():
+            message = outcome_bytes(deployment, ledger, id, told["stamp"], told["receipt"])
+            if is_checked and signer_of(message, told) not in known:
+                raise Unreachable("no replica in service signed its outcome")
+            receipt = json.loads(told["receipt"])
+        return None if receipt is None else answer_in(command, receipt)
+
+    async def _send_once(self, url: str, signed: Json) -> Said | None:
+        async def read(_: str, response: aiohttp.ClientResponse) -> Said:
+            return said_in(url, signed["command"], parse_object(await response.read()))
+
+        try:
+            return await self._transport.once(
+                url, "/v1/commands", read, signed, headers=SIGNED_RESULT
             )
-        except (Refused, *NO_ANSWER) as error:
-            raise Unreachable(f"no replica's signature came: {error or 'no answer'}") from error
-        if answer.get("replica") not in known:
-            known = self._directory.identities(ledger, read_again=True)
-        return _verified(answer, deployment, ledger, id, known)
+        except Refused:
+            return None
 
 
-def _route(ledger: int) -> str:
-    return f"/v1/ledgers/{ledger}/outcome"
+def may_run(refusal: Refused) -> bool:
+    """A deadline comes within range as time passes, and a proxy may have kept a copy."""
+    is_open = refusal.code in ("deadline_too_far", "outcome_forgotten")
+    return is_open or isinstance(refusal, Unsettled)
+
+
+def _digest_of(command: Json) -> str:
+    return hashlib.sha256(signing_bytes(command)).hexdigest()
 
 
 def _id_of(command: Json) -> Json:
-    digest = hashlib.sha256(signing_bytes(command)).hexdigest()
-    return {name: command[name] for name in ("signer", "request", "deadline")} | {"digest": digest}
-
-
-def _verified(
-    answer: Json, deployment: str, ledger: int, id: Json, identities: Sequence[str]
-) -> SignedOutcome:
-    if answer.get("replica") not in identities:
-        raise Unreachable(
-            "the deployment file does not list the replica that signed;"
-            " if that is new, run `tidewater operator refresh`"
-        )
-    try:
-        signed = outcome_bytes(deployment, ledger, id, answer["stamp"], answer["receipt"])
-        key = VerifyKey(bytes.fromhex(answer["replica"]))
-        key.verify(signed, bytes.fromhex(answer["signature"]))
-    except (CryptoError, AttributeError, LookupError, TypeError, ValueError) as error:
-        raise Unreachable("the replica's signature is false") from error
-    return SignedOutcome(int(answer["stamp"]), json.loads(answer["receipt"]))
+    named = {name: command[name] for name in ("signer", "request", "deadline")}
+    return named | {"digest": _digest_of(command)}

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from . import encoding
 from .directory import Directory
 from .errors import PriceSkipped, Refused
-from .transport import Transport
+from .reads import Reads
 from .uptime import uptime
 from .values import Json, Number, decimal_text, unsigned
 
@@ -15,14 +15,12 @@ REPORT_TYPES = ("report", "timed_report")
 TIMED_SINCE = 4
 UPGRADED_MARK = (b"rules" + bytes([TIMED_SINCE])).hex()
 """Begins the request id of a reporter that can send timed reports. The activation waits for it."""
-_UNABLE_TO_SAY = ("no_such_route", "malformed")
-"""What a gateway or a replica of release 0.2.0 answers when asked for its version."""
 _UNKNOWN = ("unknown_market", "unknown_asset")
 
 
 class Reports:
-    def __init__(self, transport: Transport, directory: Directory) -> None:
-        self._transport, self._directory = transport, directory
+    def __init__(self, reads: Reads, directory: Directory) -> None:
+        self._reads, self._directory = reads, directory
 
     async def of_names(self, prices: Mapping[str, Number]) -> Json:
         report: Json = {"type": "report", "markets": [], "assets": []}
@@ -51,14 +49,8 @@ class Reports:
 
     async def timed(self, command: Json, called: float) -> Json:
         """The command for a plain report whose prices the user had when it `called`."""
-        path = f"/v1/ledgers/{command['ledger']}/versions"
-        try:
-            version, term, stamp = await self._transport.json(path, "value", _version_at)
-        except Refused as refusal:
-            # The new form could not get through, so the activation must wait.
-            if refusal.code in _UNABLE_TO_SAY:
-                return command
-            raise
+        query = {"type": "versions"}
+        version, term, stamp = await self._reads.whole(command["ledger"], query, _version_at)
         action = command["action"]
         if version >= TIMED_SINCE:
             # The prices are no newer for having waited for this block.

@@ -1,19 +1,51 @@
-"""Whether a gateway's word of what a command did can be read.
+"""Reads a gateway's word of what a command did. Whether that is true is for `outcomes` to say.
 
-One that cannot settles nothing. The command may have run, so its caller must get no other error.
+An unreadable one settles nothing. The command may have run, so its caller must get no other error.
 """
 
 from decimal import Decimal
+from typing import Any, NamedTuple
 
-from .errors import Unreachable
+from .errors import Refused, Unreachable
 from .models import Lien, Payout, Result, seizures_in
 from .reports import skipped_in
 from .sub_accounts import inner_type
+from .transport import parse_object
 from .treasury import DebtPaid
 from .values import Json, millionths
 
+SIGNED_RESULT = {"tidewater-signed": "true"}
+"""The header that asks for a result under a replica's signature."""
 
-def require_readable(command: Json, done: Json) -> None:
+Answer = Json | Refused
+"""What was done, or the refusal."""
+
+
+class Said(NamedTuple):
+    gateway: str
+    answer: Answer
+    envelope: Json | None = None
+    """The signed text that `answer` was read from, which has yet to be checked."""
+
+
+def said_in(gateway: str, command: Json, body: Any) -> Said:
+    """From the body of a 200."""
+    if isinstance(body, dict) and isinstance(text := body.get("text"), str):
+        return Said(gateway, answer_in(command, parse_object(text)), body)
+    return Said(gateway, answer_in(command, body))
+
+
+def answer_in(command: Json, receipt: Any) -> Answer:
+    match receipt:
+        case {"done": done}:
+            _require_readable(command, done)
+            return dict(done)
+        case {"error": {"code": str()} as error}:
+            return Refused(error, error.get("retryable") is True)
+    raise Unreachable(f"its answer is not a receipt: {receipt!r:.200}")
+
+
+def _require_readable(command: Json, done: Json) -> None:
     try:
         _read(command, done)
     except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:

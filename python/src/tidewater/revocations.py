@@ -10,15 +10,14 @@ import secrets
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from nacl.exceptions import CryptoError
-from nacl.signing import VerifyKey
-
+from .answers import signer_of
 from .calls import VENUE
-from .directory import Directory
 from .encoding import command_id_bytes, revoked_bytes, secret_bytes
 from .errors import Refused
 from .loops import PerLoop
+from .replicas import Replicas
 from .transport import NO_ANSWER, Transport, read_json
+from .trust import Trust
 from .values import Json
 
 ORDERS_MAX = 256
@@ -44,8 +43,8 @@ class _Batch:
 
 
 class Revocations:
-    def __init__(self, transport: Transport, directory: Directory) -> None:
-        self._transport, self._directory = transport, directory
+    def __init__(self, transport: Transport, trust: Trust, replicas: Replicas) -> None:
+        self._transport, self._trust, self._replicas = transport, trust, replicas
         self._gathering = PerLoop(list[_Batch])
 
     async def revoke(self, order: Json) -> bool:
@@ -67,23 +66,17 @@ class Revocations:
         finally:
             self._gathering.get().remove(batch)
         revoked = set[str]()
-        with suppress(Refused, *NO_ANSWER, CryptoError, LookupError, TypeError, ValueError):
-            deployment = await self._directory.deployment_id()
-            if not (known := self._directory.identities(VENUE)):
-                return revoked
+        with suppress(Refused, *NO_ANSWER, AttributeError, LookupError, TypeError, ValueError):
+            deployment, url = await self._trust.deployment_id(), self._transport.url
+            known = await self._replicas.believed(VENUE, url)
             own = [_secret_of(it["request"]).hex() for it in batch.orders]
             answer = await self._transport.once(
-                self._transport.url,
+                url,
                 "/v1/revoke",
                 lambda _, response: read_json(response, "lists"),
                 {"orders": batch.orders, "secrets": own, "replicas": known},
             )
             for signed in answer["lists"][:ORDERS_MAX]:
-                if signed["replica"] not in known:
-                    known = self._directory.identities(VENUE, read_again=True)
-                if signed["replica"] in known:
-                    key = VerifyKey(bytes.fromhex(signed["replica"]))
-                    listed = revoked_bytes(deployment, signed["orders"])
-                    key.verify(listed, bytes.fromhex(signed["signature"]))
+                if signer_of(revoked_bytes(deployment, signed["orders"]), signed) in known:
                     revoked.update(signed["orders"])
         return revoked

@@ -72,10 +72,10 @@ class Socket:
         self._reading = asyncio.create_task(self._read())
         self._ending = asyncio.create_task(self._close_when_ended())
 
-    def command(self, signed: str, listener: Listener) -> int:
+    def command(self, signed: str, signed_result: bool, listener: Listener) -> int:
         """Sends the JSON text of a signed command, and returns the id of its answer."""
-        id = self._listen(listener)
-        self._outgoing.put_nowait(f'{{"type":"command","id":{id},"signed":{signed}}}')
+        id, asks = self._listen(listener), ',"signed_result":true' * signed_result
+        self._outgoing.put_nowait(f'{{"type":"command","id":{id}{asks},"signed":{signed}}}')
         return id
 
     def subscribe(self, request: Json, listener: Listener) -> int:
@@ -224,7 +224,7 @@ class Sockets:
         return dialer.socket
 
     async def for_commands(self, url: str, seconds: float) -> Socket | None:
-        """`None` if commands must go by HTTP, as to an older gateway or through some proxies."""
+        """`None` if commands must go by HTTP, as through some proxies."""
         if (dialer := self._dialer(url)).socket is None:
             if dialer.failure is None:
                 _, pending = await asyncio.wait([dialer.dial()], timeout=seconds)

@@ -149,25 +149,45 @@ class Transport:
         """GETs `path`, or POSTs `body` to it, at any gateway unless one is named.
 
         Every route is safe to call twice. A slow one may keep `silence` for as long as its gateway
-        is alive. The best `Incomplete` answer is taken once every gateway has been tried.
-        Unless this copy `is_first`, only a block's refusal is final.
+        is alive. Unless this copy `is_first`, only a block's refusal is final.
+        """
+
+        def attempt(url: str, wait: float, is_first_here: bool) -> Awaitable[Value]:
+            request = _Attempt(self.session, path, body, headers, read, silence)
+            return request.at(url, wait, is_first and is_first_here)
+
+        return await self.at_any(attempt, gateway=gateway, patience=patience)
+
+    async def at_any(
+        self,
+        attempt: Callable[[str, float, bool], Awaitable[Value]],
+        *,
+        gateway: str | None = None,
+        patience: float | None = None,
+        is_refusal_final: bool = True,
+    ) -> Value:
+        """Makes `attempt` at one gateway after another, until one gives a value.
+
+        It is told the address, how long that may stay silent, and whether it is the first. The best
+        `Incomplete` answer, or a refusal that is not final, is taken once each has been tried.
         """
         patience = self.patience if patience is None else patience
         give_up, waits, url = time.monotonic() + patience, pauses(), gateway or self.url
         offering = {gateway} if gateway else set(self._urls)
         untried, incomplete = set(offering), list[Incomplete]()
-        cut_short = set[str]()
+        cut_short, is_first = set[str](), True
         while True:
-            attempt = _Attempt(self.session, path, body, headers, read, silence)
+            if self.is_closed:
+                raise Closed
             untried.discard(url)
             cut_short.discard(url)
             wait = self.share_of_patience() if untried else ATTEMPT_SECONDS
             try:
-                value = await attempt.at(url, wait, is_first)
+                value = await attempt(url, wait, is_first)
             except Refused as refusal:
                 refusal.gateway = url
                 offering.discard(url)
-                if refusal.code not in OF_ONE_GATEWAY or not offering:
+                if (is_refusal_final and refusal.code not in OF_ONE_GATEWAY) or not offering:
                     raise
                 is_late = False
             except Incomplete as answer:
@@ -204,9 +224,10 @@ class Transport:
         body: Json | None = None,
         is_first: bool = True,
         seconds: float = ATTEMPT_SECONDS,
+        headers: Mapping[str, str] | None = None,
     ) -> Value:
         """One attempt at one gateway. It may raise anything in `NO_ANSWER`."""
-        attempt = _Attempt(self.session, path, body, None, read, None)
+        attempt = _Attempt(self.session, path, body, headers, read, None)
         return await attempt.at(url, seconds, is_first)
 
 

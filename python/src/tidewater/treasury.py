@@ -19,7 +19,7 @@ from .values import Json
 
 IN_FLIGHT_MAX = 64
 LEDGER_WAIT_SECONDS = 3.0
-"""The longest that a gateway waits for one ledger's part of the collateral."""
+"""The longest that one ledger may stay silent in a read of the collateral."""
 NOTHING_TO_DO = ("expiry_not_later", "margin_short", "below_minimum", "unknown_lien")
 """The lien lasts longer already, margin needs it, or a seizure has just emptied it."""
 
@@ -92,6 +92,11 @@ async def read(_: str, response: aiohttp.ClientResponse) -> Collateral:
     collateral = Collateral.model_validate(await read_json(response, "liens"))
     for lien in collateral.liens:
         lien_parts(lien.id)
+    return collateral
+
+
+def if_whole(collateral: Collateral) -> Collateral:
+    """Raises `Incomplete` if a ledger was silent, since another gateway may hear it."""
     if any(it.error for it in collateral.ledgers):
         heard = [it.ledger for it in collateral.ledgers if it.at]
         # The venue counts for more, since a release needs nothing else.

@@ -286,7 +286,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         """It goes by the name, since a restore can change the id that was loaded."""
         self.load_markets()
         name = self.market(symbol)["base"]
-        with suppress(Refused):  # It has gone, or the deployment file lacks it.
+        with suppress(Refused):  # A restore has undone its listing.
             return self.client.market(name).id
         self.load_markets(reload=True)
         return named_id(int(self.market(symbol)["id"]), name)
@@ -300,7 +300,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         is_current = loaded is not None
         try:
             is_current = is_current and self.client.market(loaded["base"]).id == market
-        except Refused:  # It has gone, or the deployment file lacks it.
+        except Refused:  # A restore has undone its listing.
             listed = {it.market.id: it.market.name for it in self.client.listings().markets}
             is_current = listed.get(market) == loaded["base"]
         self.load_markets(reload=not is_current)

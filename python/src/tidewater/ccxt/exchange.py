@@ -123,13 +123,14 @@ class Tidewater(MarketData):
         """Changes the order in place. `amount` counts what has filled."""
         call, client, params = self._call(), self._signer(), dict(params or {})
         market, trigger = self._market_id(symbol), params.pop("triggerPrice", None)
-        old = client.order_status(**given.order_name(id, params))
+        # The report is the gateway's word, so it does not choose which order is changed.
+        old = client.order_status(**(name := given.order_name(id, params)))
         if (old.order.market, old.order.side) != (market, side):
             raise ccxt.InvalidOrder("tidewater cannot change an order's symbol or side")
         if type not in (None, structures.order_terms(old.order)["type"]):
             raise ccxt.InvalidOrder("tidewater cannot change an order's type; place a new one")
         instruction = orders.amend(
-            old.id,
+            **name,
             trigger=None if trigger is None else prices.exact(trigger),
             total=None if amount is None else self.amount_to_precision(symbol, amount),
             price=self._limit(symbol, side, price),

@@ -9,11 +9,11 @@ import aiohttp
 
 from .. import models
 from ..deployment import Deployment
-from ..directory import Directory
 from ..errors import FalseAnswer, Refused, TidewaterError
 from ..transport import Transport
+from ..trust import Trust
 from .lineage import Keys
-from .reader import Reader, require
+from .reader import Reader, numbers_in, require
 from .records import Record, read_trees
 from .results import Proven, ProvenAccount, Report, decimal
 from .state import VENUE, RetiredKeys, State, read_proof, stale_after
@@ -66,8 +66,8 @@ def _require_recent(made: int, asked: int, age_max: int) -> None:
 
 
 class ProvenReads:
-    def __init__(self, transport: Transport, directory: Directory, age_max: int) -> None:
-        self._transport, self._directory, self._age_max = transport, directory, age_max
+    def __init__(self, transport: Transport, trust: Trust, age_max: int) -> None:
+        self._transport, self._trust, self._age_max = transport, trust, age_max
         self._seen: dict[int, _Seen] = {}
         """The latest keys that each ledger has signed with."""
 
@@ -123,7 +123,7 @@ class ProvenReads:
         return report
 
     async def _deployment(self) -> Deployment:
-        if (file := await self._directory.file()) is None:
+        if (file := await self._trust.file()) is None:
             raise ValueError("a proof is checked with the deployment file, so pass `deployment`")
         return file.deployment
 
@@ -213,4 +213,5 @@ def _lien(ledger: int, record: Record) -> models.Lien:
     asset, expiry, *amounts = record.first(6)
     named = zip(("locked", "remaining", "seized", "dropped"), map(decimal, amounts), strict=True)
     fields = {"id": f"{ledger}-{record.id}", "owner": record.owner.hex(), "asset": asset}
-    return models.Lien.model_validate({**fields, "expiry": expiry, **dict(named)})
+    dates = {"expiry": expiry, "end": next(iter(numbers_in(record.data)[6:]), None)}
+    return models.Lien.model_validate({**fields, **dates, **dict(named)})
