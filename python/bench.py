@@ -55,6 +55,7 @@ async def main(gateway: str, issuer_file: str) -> None:
         async def lock_until_credit() -> None:
             assert (await client.wait_for_credit(await client.lock("SALT", 1, "2h"))).amount == 1
 
+        await measure("collateral", 200, 1, client.collateral)
         await measure("account with no orders", 1_000, 1, lambda: read_account(0))
         await measure("one order", 1_000, 1, lambda: place(1))
         await measure("one order, 64 at once", 3_200, 64, lambda: place(1))

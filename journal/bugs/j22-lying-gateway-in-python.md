@@ -28,3 +28,5 @@ released tutorial needs it. The test is `test_a_lone_gateways_false_refusal_is_n
 refusal an unknown outcome for programs that use their own gateway with no file. So a gateway now leaves a link to its deployment file in its user's
 state folder, and such a client checks replicas' signatures with the file of the deployment that it signed for. A tunnel leaves no link. The tests are
 `test_a_lone_local_gateways_false_refusal_is_not_believed`, and test_outcomes.py with no `deployment`.
+
+**Since then:** the client [checks a replica's signature on every answer](../signed-answers-in-the-clients.md), and learns later names and ledgers that way. `test_outcomes.py` and `test_signed_answers.py` have replaced the tests above.

@@ -18,7 +18,9 @@ def public(key):
 
 
 def seats(keys, generations=(0,) * 5):
-    return [{"identity": public(k), "generation": g} for k, g in zip(keys, generations)]
+    return [
+        {"identity": public(k), "generation": g} for k, g in zip(keys, generations, strict=True)
+    ]
 
 
 def signature(message, key=REPLICAS[0], named=None):

@@ -3,7 +3,6 @@
 import asyncio
 import subprocess
 import sys
-import tomllib
 
 import ccxt
 import pytest
@@ -143,16 +142,11 @@ def test_funding_and_fee_tiers_are_reported_and_asyncio_works(cluster, trader):
     cluster.propose("fee-tiers")
 
 
-def test_a_market_that_the_file_lacks_costs_only_its_own_ticker(cluster, tmp_path):
-    id = tomllib.loads((cluster.folder / "deployment.toml").read_text())["id"]
-    (file := tmp_path / "old.toml").write_text(
-        f'id = "{id}"\nledger = [{{ name = "tidewater" }}]\nmarket = [{{ id = 0, name = "BTC" }}]\n'
-    )
+def test_a_market_that_the_file_lacks_is_named_by_the_venue(cluster, tmp_path):
+    head, btc, *_ = (cluster.folder / "deployment.toml").read_text().split("[[market]]")
+    (file := tmp_path / "old.toml").write_text(f"{head}[[market]]{btc}")
     exchange = Tidewater(
         {"urls": {"api": cluster.url}, "options": {"client": {"deployment": file}}}
     )
-    with pytest.warns(RuntimeWarning, match="operator refresh"):
-        assert list(exchange.fetch_tickers()) == [BTC]
-    with pytest.raises(ccxt.BadSymbol):
-        exchange.fetch_tickers([BTC, ETH])
+    assert list(exchange.fetch_tickers([BTC, ETH])) == [BTC, ETH]
     exchange.close()

@@ -8,14 +8,12 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
-from nacl.signing import SigningKey
 
+import signer
 from conftest import ROOT
-from stand_in import BOB, FILE, ID, KEY
+from stand_in import BOB, FILE, KEY
 from tidewater import Client, FalseAnswer, clocks
 from tidewater.deployment import Deployment
-from tidewater.encoding import outcome_bytes
-from tidewater.outcomes import Outcomes
 from tidewater.proofs import reads, statement
 from tidewater.proofs.reader import Reader
 from tidewater.transport import Transport
@@ -40,13 +38,15 @@ def transfer(gateway, file, monkeypatch):
     keys = json.dumps(VECTORS["ledgers"][1]["link_keys"])
     file.write_text(FILE.replace('name = "saltmarsh"', f"link_keys = {keys}"))
 
+    gateway.answers["/v1/ledgers/1/versions"] = {"at": {"stamp": 0}}
+
     def transfer():
         gateway.answers |= {
             "/v1/ledgers/1/clock": {"now": NOW},
             "/v1/lanes/1/0/0/proofs": {"proofs": [PROOF]},
             f"/v1/ledgers/1/state?from=0&owner={reads.NOBODY}": (200, {}, b""),
         }
-        with Client(gateway.url, KEY, deployment=file, deadline="60s") as client:
+        with Client(gateway.url, KEY, deployment=file, deadline="60s", patience=0) as client:
             client.transfer("SALT", BOB, 7)
 
     monkeypatch.setattr(reads, "_now", int)
@@ -61,7 +61,7 @@ def test_a_checkpoint_proves_no_clock_since_its_keys_may_be_retired(gateway, tra
 
 def test_a_certified_state_proves_a_clock_only_up_to_its_stamp(cluster, monkeypatch):
     key, _ = cluster.trader(free=7)
-    monkeypatch.setattr(Outcomes, "can_check", lambda *_: False)
+    monkeypatch.setattr(clocks, "_signed_stamp", AsyncMock(side_effect=TimeoutError))
     monkeypatch.setattr(clocks, "ANSWER_SECONDS", 60)
     file = cluster.folder / "deployment.toml"
     options = {"deployment": file, "proof_age_max": "2m", "clock_skew_max": "2m"}
@@ -103,8 +103,7 @@ def venue(monkeypatch):
         transport = SimpleNamespace(json=AsyncMock(return_value=now), call=call)
         file = AsyncMock(return_value=SimpleNamespace(deployment=DEPLOYMENT))
         proven = reads.ProvenReads(transport, SimpleNamespace(file=file), 10 * SECOND)
-        no_replicas = SimpleNamespace(can_check=lambda _: False)
-        return asyncio.run(clocks.Clocks(transport, proven, no_replicas, ALLOWANCE).of(0)).stamp
+        return asyncio.run(clocks.Clocks(transport, None, proven, ALLOWANCE).of(0)).stamp
 
     signatures = [bytes([seat]) + signature for seat, signature in state._attestations]
     return SimpleNamespace(
@@ -133,15 +132,15 @@ def test_a_state_with_two_signatures_proves_no_clock(venue):
 
 
 def test_a_true_lead_is_believed_on_a_replicas_signature(gateway, transfer, file):
-    replica, stranger = SigningKey(bytes([1] * 32)), SigningKey(bytes([2] * 32))
-    listed = f'replica = [{{ identity = "{bytes(replica.verify_key).hex()}" }}], link_keys'
-    file.write_text(file.read_text().replace("link_keys", listed))
+    replica, stranger = signer.REPLICAS[0], signer.STRANGER
 
     def transfer_on_the_word_of(key, signed_stamp, said_stamp):
-        nothing = {"signer": "0" * 64, "request": "0" * 32, "deadline": 0, "digest": "0" * 64}
-        signature = key.sign(outcome_bytes(ID, 1, nothing, signed_stamp, "null")).signature
-        said = {"stamp": said_stamp, "receipt": "null", "replica": bytes(key.verify_key).hex()}
-        gateway.answers["/v1/ledgers/1/outcome"] = {**said, "signature": signature.hex()}
+        def sign(*asked):
+            answer = signer.read(*asked, key)
+            return answer | {"text": answer["text"].replace(str(signed_stamp), str(said_stamp))}
+
+        gateway.answers["/v1/ledgers/1/versions"] = {"at": {"stamp": signed_stamp}}
+        gateway.sign_read = sign
         transfer()
 
     now, old = NOW, NOW - 60_000_000

@@ -38,16 +38,17 @@ def lossy(cluster):
     class Proxy(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
-            headers = {"Content-Type": "application/json"}
+            headers = {it: self.headers[it] for it in ["tidewater-signed"] if it in self.headers}
+            is_command = self.path == "/v1/commands"
             request = urllib.request.Request(cluster.url + self.path, body, headers)
             time.sleep(server.delay)
             answer = urllib.request.urlopen(request).read()
-            if body and server.losses:
+            if is_command and server.losses:
                 server.losses -= 1
                 return
-            if body and server.refusal:
+            if is_command and server.refusal:
                 answer = json.dumps(server.refusal).encode()
-            self.send_response(400 if body and server.refusal else 200)
+            self.send_response(400 if is_command and server.refusal else 200)
             self.send_header("Content-Type", "application/json")
             self.end_headers()
             self.wfile.write(answer)
@@ -108,7 +109,7 @@ def test_refusals_have_codes_and_a_batch_has_a_result_for_each_item(cluster):
     with pytest.raises(Refused) as refused:
         client.lock("SALT", 6, "2h")
     assert (refused.value.code, refused.value.details["available"]) == ("funds_short", "5")
-    with pytest.raises(Refused, match="unknown_market: .* no market 'DOGE'; .* BTC"):
+    with pytest.raises(Refused, match="unknown_market: there is no market 'DOGE'; there are BTC"):
         client.book("DOGE")
 
     too_big, fine = orders.place(0, "buy", 50, 99), orders.place(0, "buy", 1, 99)

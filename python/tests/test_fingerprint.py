@@ -48,8 +48,8 @@ def test_only_a_copy_with_that_fingerprint_is_taken(cluster, start_gateway, tmp_
             client.transfer("SALT", BOB, 7)
     assert liar.commands == []
     with Client([liar.url, honest.url], KEY, deployment=fingerprint) as client:
-        client.transfer("SALT", BOB, 7)
-    assert [it["deployment"] for it in honest.commands] == [known["id"]]
+        signed = client.sign(1, {"type": "transfer", "asset": 0, "to": BOB, "amount": "7"})
+    assert signed["command"]["deployment"] == known["id"]
 
 
 def test_no_listing_and_no_added_ledger_outdates_a_fingerprint(cluster, gateway, tmp_path):

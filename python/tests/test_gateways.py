@@ -14,7 +14,6 @@ import trustme
 from stand_in import (
     ACCOUNT,
     BOB,
-    FILE,
     ID,
     KEY,
     after,
@@ -44,17 +43,14 @@ def test_with_the_file_false_listings_change_nothing_that_is_signed(gateway, fil
         client.transfer("salt", BOB, 7)
         with pytest.raises(FalseAnswer, match="lists GOLD as asset 0"):
             client.payout("SALT", 7)
-        with pytest.raises(Refused, match="has no market 5; it has BTC"):
-            client.order(orders.place(5, "buy", 1))
     assert [(it["deployment"], it["action"]["asset"]) for it in gateway.commands] == [(ID, 0)]
 
 
-def test_a_later_listing_counts_once_it_is_in_the_file(gateway, file):
+def test_a_later_listing_needs_no_refreshed_file(gateway, file):
     gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "LEAD")}]}
+    listed = {"asset": asset(2, "LEAD"), "price": None, "fresh": False}
+    gateway.answers["/v1/listings"]["value"]["assets"] = [listed]
     with Client(gateway.url, KEY, deployment=str(file)) as client:
-        with pytest.raises(Refused, match="operator refresh"):
-            client.transfer("LEAD", BOB, 7)
-        file.write_text(FILE + '[[later.asset]]\nid = 2\nname = "LEAD"\nledger = 1\n')
         client.transfer("LEAD", BOB, 7)
     assert [it["action"]["asset"] for it in gateway.commands] == [2]
 
@@ -69,6 +65,7 @@ def test_with_the_venue_down_a_later_asset_is_found_on_its_own_ledger(gateway):
 
 def test_a_clock_that_is_far_ahead_gets_nothing_signed(gateway, file):
     gateway.answers["/v1/ledgers/1/clock"] = clock(30 * 86_400)
+    gateway.answers["/v1/ledgers/1/versions"] = {"value": {}}
     for deployment in (file, ID):
         with Client(gateway.url, KEY, deployment=deployment) as client, pytest.raises(FalseAnswer):
             client.transfer("SALT", BOB, 7)
@@ -284,18 +281,13 @@ def test_a_fault_in_one_gateways_own_files_sends_the_client_to_the_next(start_ga
             client.statement()
 
 
-def test_a_ledger_that_the_file_lacks_is_not_signed_for_nor_its_refusal_believed(gateway, file):
+def test_a_refusal_on_a_ledger_that_the_venue_does_not_name_is_not_believed(gateway, file):
+    gateway.answers["/v1/ledgers/0/ledger"] = {"value": {"added": []}}
     gateway.answers["/v1/ledgers/2/clock"] = clock(0)
-    gateway.answers["/v1/ledgers/2/outcome"] = refused("funds_short")
-    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
-    with Client(gateway.url, KEY) as without_file:
-        signed = without_file.sign(2, {"type": "top_up", "lien": "2-1", "amount": "1"})
-    with Client(gateway.url, KEY, deployment=file) as client:
-        with pytest.raises(Refused, match="has no ledger 2.*operator refresh"):
-            client.top_up("2-1", 1)
-        assert gateway.commands == []
-        with pytest.raises(OutcomeUnknown):
-            client.resend(signed)
+    gateway.answers["/v1/commands"] = {"error": {"code": "funds_short"}, "block": 7}
+    client = Client(gateway.url, KEY, deployment=file, patience=0)
+    with client, pytest.raises(OutcomeUnknown, match="the venue has no ledger 2"):
+        client.top_up("2-1", 1)
 
 
 @pytest.mark.parametrize(
@@ -330,7 +322,7 @@ def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
 def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway, file):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(liar)
-    liar.answers["/v1/ledgers/0/outcome"] = 503, {}, b""
+    liar.answers["/v1/commands"] = 200, {}, json.dumps(liar.answers["/v1/commands"]).encode()
     filled = {"type": "placed", "order": 7, "filled": "1"}
     honest.answers["/v1/commands"] = {"done": {"results": [filled]}}
     with Client([liar.url, honest.url], KEY, deployment=file) as client:

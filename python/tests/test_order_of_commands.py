@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+import signer
 from stand_in import KEY, after, clock, with_a_market
 from tidewater import AsyncClient, OutcomeUnknown, Refused, feeds, orders
 from tidewater.ccxt import AsyncTidewater
@@ -28,12 +29,14 @@ def price_in(request):
 
 async def answer(socket, request, result=RESTS):
     status, body = result
+    if status == 200 and request.get("signed_result"):
+        body = signer.result(request["signed"]["command"], body)
     await socket.send_json({"type": "result", "id": request["id"], "status": status, "body": body})
 
 
 @asynccontextmanager
 async def client_of(file, *scripts, **options):
-    """A client whose gateway serves each socket with the next of `scripts`, and takes no POST."""
+    """A client whose gateway has no HTTP commands, and serves each socket with the next script."""
     scripts = list(scripts)
 
     async def serve(request):
@@ -44,7 +47,11 @@ async def client_of(file, *scripts, **options):
     async def tell_time(_):
         return web.json_response(clock(0)())
 
+    async def name_replicas(request):
+        return web.json_response(signer.evidence(0, await request.json()))
+
     application = web.Application()
+    application.router.add_post("/v1/ledgers/0/replicas", name_replicas)
     application.add_routes([web.get("/v1/feeds", serve), web.get("/v1/ledgers/0/clock", tell_time)])
     async with TestServer(application) as server, asyncio.timeout(120):
         url = f"http://127.0.0.1:{server.port}"

@@ -4,18 +4,27 @@ import hashlib
 import json
 
 import pytest
-from nacl.signing import SigningKey
 
+import signer
 from conftest import ROOT
-from stand_in import FILE, ID, KEY
+from stand_in import ID, KEY
 from tidewater import Client, OutcomeUnknown, Refused
 from tidewater.encoding import command_id_bytes, outcome_bytes, revoked_bytes, signing_bytes
 
 TABLE = json.loads((ROOT / "docs/outcome-cases.json").read_text())
-REPLICA, STRANGER = SigningKey(b"r" * 32), SigningKey(b"s" * 32)
+SIGNERS = {
+    "replica": [signer.REPLICAS[0]],
+    "stranger": [signer.STRANGER],
+    "forger": [signer.STRANGER, signer.REPLICAS[0]],
+}
+SIGNERS |= {"signed": [], "borrowed": [], "forged": SIGNERS["forger"]}
 
 
-def answer(name):
+def answer(name, command=None):
+    how, _, name = name.rpartition(" ")
+    if how:
+        command = command | {"request": "0" * 32} if how == "borrowed" else command
+        return 200, {}, json.dumps(signer.result(command, body(name), *SIGNERS[how])).encode()
     if name == "lost":
         return 200, {"Content-Length": 1}, b""
     return TABLE["answers"][name]["status"], {}, json.dumps(body(name)).encode()
@@ -30,9 +39,7 @@ def id_of(command):
 
 
 def signed(by, content):
-    signature = (REPLICA if by == "replica" else STRANGER).sign(content).signature.hex()
-    named = bytes((STRANGER if by == "stranger" else REPLICA).verify_key).hex()
-    return {"replica": named, "signature": signature}
+    return signer.signature(content, *SIGNERS[by])
 
 
 def signed_outcome(command, by, receipt):
@@ -58,10 +65,8 @@ def outcome_of(call):
 
 @pytest.mark.parametrize("case", TABLE["cases"], ids=lambda it: it["name"])
 def test_outcome(case, gateway, file):
-    replica = f'replica = [{{ identity = "{bytes(REPLICA.verify_key).hex()}" }}]'
-    file.write_text(FILE.replace('"tidewater"', f'"tidewater", {replica}'))
     copies, action = gateway.commands, TABLE["actions"][case["action"]]
-    gateway.answers["/v1/commands"] = lambda: answer(case["answers"][: len(copies)][-1])
+    gateway.answers["/v1/commands"] = lambda: answer(case["answers"][: len(copies)][-1], copies[0])
     gateway.answers["/v1/ledgers/0/outcome"] = lambda: (
         signed_outcome(copies[0], **case["signed"]) if "signed" in case else answer("unavailable")
     )

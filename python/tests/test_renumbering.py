@@ -6,9 +6,10 @@ import ccxt
 import pytest
 
 from stand_in import BOB, FILE, KEY, asset, with_a_market
-from tidewater import Client, FalseAnswer, Refused, directory, orders
+from tidewater import Client, Refused, directory, orders
 from tidewater.ccxt import Tidewater
 
+SMALL_READ = f"/v1/accounts/{'0' * 64}/margin"
 LATER = 'later = {{ market = [{{ id = 1, name = "{}" }}] }}'
 
 
@@ -73,7 +74,7 @@ def test_a_number_means_what_the_file_says_even_to_a_new_client(gateway, file):
 def test_the_listings_are_read_again_after_a_restore_but_not_after_an_election(gateway, settings):
     list_later(gateway, "DOGE")
     at = gateway.answers["/v1/listings"]["at"] = {"term": 1}
-    gateway.answers[directory.SMALL_READ] = {"at": at}
+    gateway.answers[SMALL_READ] = {"at": at, "value": {}}
     with Client(gateway.url, KEY) as client:
         for term in (1, 1, 2):
             at["term"] = term
@@ -88,7 +89,7 @@ def test_the_listings_are_read_again_after_a_restore_but_not_after_an_election(g
 def test_a_number_that_was_listed_after_the_last_read_keeps_its_meaning(gateway, settings):
     list_later(gateway, "DOGE")
     at = gateway.answers["/v1/listings"]["at"] = {"term": 1}
-    gateway.answers[directory.SMALL_READ] = {"at": at}
+    gateway.answers[SMALL_READ] = {"at": at, "value": {}}
     with Client(gateway.url, KEY) as client:
         client.order(orders.place(1, "buy", 1, 1))
         list_later(gateway, "DOGE", "PEPE")
@@ -117,31 +118,31 @@ def test_a_founding_market_costs_no_further_read(gateway, settings):
     assert gateway.asked.count("/v1/listings") == 1
 
 
-def test_an_outdated_file_signs_nothing_until_it_is_refreshed(gateway, settings, file):
+def test_a_name_that_the_file_has_outdated_is_the_venues_to_give(gateway, settings, file):
     list_later(gateway, "DOGE")
     file.write_text(FILE + LATER.format("DOGE"))
     gateway.answers["/v1/listings"]["value"]["assets"] = []
     with Client(gateway.url, KEY, deployment=file) as client:
         client.market("DOGE")
         list_later(gateway, "PEPE")
-        with pytest.raises(FalseAnswer, match="PEPE as market 1"):
-            client.order(orders.place(client.market("DOGE"), "buy", 1, 1))
-        file.write_text(FILE + LATER.format("PEPE"))
-        with pytest.raises(Refused, match="has no market 'DOGE'"):
+        gateway.answers[SMALL_READ] = {"at": {"term": 1_000_001}, "value": {}}
+        with pytest.raises(Refused, match="no market 'DOGE'"):
             client.market("DOGE")
         client.order(orders.place(client.market("PEPE"), "buy", 1, 1))
     assert ordered(gateway) == [1]
 
 
-def test_an_asset_is_not_moved_as_another_and_the_venue_is_not_asked(gateway, file):
+def test_an_asset_is_not_moved_as_another_and_needs_only_its_own_ledger(gateway, file):
     file.write_text(FILE + 'later = { asset = [{ id = 2, name = "IRON", ledger = 1 }] }')
     with Client(gateway.url, KEY, deployment=file) as client:
         gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "IRON")}]}
         client.transfer("IRON", BOB, 7)
         gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "TIN")}]}
-        with pytest.raises(Refused, match="asset 2 is now TIN, and no longer IRON"):
+        assert "/v1/listings" not in gateway.asked
+        gateway.answers["/v1/listings"]["value"]["assets"] = []
+        with pytest.raises(Refused, match="no asset 'IRON'"):
             client.transfer("IRON", BOB, 7)
-    assert len(gateway.commands) == 1 and "/v1/listings" not in gateway.asked
+    assert len(gateway.commands) == 1
 
 
 def test_ccxt_trades_and_reports_a_symbol_by_its_present_id(gateway, settings):
@@ -173,10 +174,10 @@ def test_a_number_kept_between_runs_changes_meaning_only_with_the_file(gateway, 
     file.write_text(FILE + LATER.format("DOGE"))
     run(lambda _: 1)
     list_later(gateway, "PEPE")
-    with pytest.raises((FalseAnswer, Refused), match="PEPE"):
+    with pytest.raises(Refused, match="PEPE"):
         run(lambda _: 1)
     file.write_text(FILE + LATER.format("PEPE"))
-    with pytest.raises(Refused, match="has no market 'DOGE'"):
+    with pytest.raises(Refused, match="no market 'DOGE'"):
         run(lambda client: client.market("DOGE"))
     assert ordered(gateway) == [1]
     run(lambda _: 1)

@@ -2,7 +2,6 @@
 
 import json
 import time
-import tomllib
 from urllib.request import urlopen
 
 import pytest
@@ -24,9 +23,7 @@ def running(version):
     return {"at": {"term": 7, "stamp": 10**15}, "value": {"active": version, "supported": 4}}
 
 
-def test_a_report_shows_that_it_is_upgraded_only_if_its_gateway_is(gateway):
-    old = command_for(gateway, (404, {}, b'{"error": {"code": "no_such_route"}, "retry": "no"}'))
-    assert old["action"] == PLAIN and not old["request"].startswith(MARK)
+def test_a_report_shows_that_its_reporter_is_upgraded(gateway):
     new = command_for(gateway, running(3))
     assert new["action"] == PLAIN and new["request"].startswith(MARK)
 
@@ -59,7 +56,5 @@ def test_the_receipt_names_a_number_that_is_not_listed(cluster):
             at = json.load(answer)["at"]
         echo = {"term": at["term"], "stamp": at["stamp"]}
         report |= {"type": "timed_report", "echo": echo, "clock": time.time_ns() // 1_000}
-        id = tomllib.loads((cluster.folder / "deployment.toml").read_text())["id"]
-        reporter = cluster.client(cluster.key("reporter-0"), deployment=id, trusts_gateway=True)
-        done = reporter.execute(0, report)
+        done = cluster.client(cluster.key("reporter-0")).execute(0, report)
     assert done == {"type": "partly_reported", "skipped": [{"type": "market", "market": 999}]}

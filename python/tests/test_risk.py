@@ -41,5 +41,5 @@ def test_only_a_reporter_reports_and_only_what_is_listed(cluster: Cluster) -> No
     with pytest.raises(Refused) as refused:
         cluster.trader()[1].report({"BTC": 100})
     assert refused.value.code == "not_allowed"
-    with pytest.raises(Refused, match="no market 'BTX'"):
+    with pytest.raises(Refused, match="there is no market 'BTX'"):
         cluster.client(cluster.key("reporter-0")).report({"BTX": 100})

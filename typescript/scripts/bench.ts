@@ -1,4 +1,4 @@
-/** Times the client on small and large inputs, against a cluster of its own. */
+/** Times the client on small and large inputs, against a cluster of its own. It takes --trusts-gateway. */
 
 import { orders } from "../src/index.js";
 import { Cluster } from "../test/cluster.js";
@@ -6,7 +6,8 @@ import { Cluster } from "../test/cluster.js";
 const cluster = await Cluster.start();
 try {
   const { key } = await cluster.trader();
-  const client = await cluster.client({ key, deadline: "50s" });
+  const trustsGateway = process.argv.includes("--trusts-gateway");
+  const client = await cluster.client({ key, deadline: "50s", trustsGateway });
   for (const [rounds, together, batch] of [
     [200, 1, 1],
     [200, 1, 100],

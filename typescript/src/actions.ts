@@ -1,16 +1,6 @@
 /** What a client must know about an action in order to resend it, and to judge its answer. */
 
 import type { Action, Done, Instruction, InstructionResult } from "./schema.js";
-import { millionths } from "./values.js";
-
-const HARMLESS_TWICE = [
-  "report",
-  "timed_report",
-  "extend",
-  "dead_mans_switch",
-  "approve_agent",
-  "prefer",
-];
 
 function typeOf(action: Action): Action["type"] {
   if (action.type === "act_for") return typeOf(action.action);
@@ -21,32 +11,11 @@ function isPlacing(it: Instruction) {
   return it.type === "place" || it.type === "place_with";
 }
 
-/** Whether a second such command would add to what the first did. */
-export function isHarmfulTwice(action: Action): boolean {
-  if (action.type === "trade") return action.instructions.some(isPlacing);
-  return !HARMLESS_TWICE.includes(typeOf(action));
-}
-
 /** Whether it places or changes an order that may add to a position. */
 export function opensRisk(action: Action): boolean {
   const opens = (it: Instruction) =>
     isPlacing(it) ? !it.order.reduce_only : ["amend", "modify", "protect_group"].includes(it.type);
   return action.type === "trade" && action.instructions.some(opens);
-}
-
-/** Whether `done` says that some of an order neither traded nor rests. */
-export function leavesUndone(action: Action, done: Done): boolean {
-  if (action.type !== "trade" || done.type !== "traded") return false;
-  return action.instructions.some((instruction, at) => {
-    if (!isPlacing(instruction)) return false;
-    const [{ trigger, kind, size }, result] = [instruction.order, done.results[at]];
-    if (result?.type !== "placed") return true;
-    const isHeld = trigger || (instruction.type === "place_with" && instruction.options.trail);
-    const mayWait = isHeld || kind.type === "limit" || kind.type === "post_only";
-    return (
-      millionths(result.filled) + (mayWait ? millionths(result.open) : 0n) !== millionths(size)
-    );
-  });
 }
 
 /** Whether `done` could be this action's result. One that could not settles nothing. */

@@ -1,15 +1,18 @@
 import { type CommandOptions, Commands } from "./commands.js";
-import { Directory, VENUE } from "./directory.js";
+import { Directory } from "./directory.js";
 import { lienParts } from "./encoding.js";
 import { Refused } from "./errors.js";
 import { Feed, type FeedListener } from "./feeds.js";
+import { fetchFile } from "./fingerprints.js";
 import { Gateways, body } from "./gateways.js";
 import { type SecretKey, publicKey } from "./keys.js";
+import { type Read, Reads, VENUE } from "./reads.js";
 import type * as api from "./schema.js";
 import { Sockets } from "./sockets.js";
 import { isParent, onBehalfOf } from "./sub-accounts.js";
 import { milliseconds } from "./time.js";
 import { fromHex } from "./values.js";
+import { Whereabouts } from "./whereabouts.js";
 
 export interface Options extends CommandOptions {
   /** Signs commands. A reader needs none. */
@@ -17,14 +20,14 @@ export interface Options extends CommandOptions {
   /** The key or address that an agent's or a keeper's `key` acts for, or a `subAccountKey`. */
   account?: string;
   /**
-   * From `tidewater init fingerprint`. With it no id that is signed comes from a gateway, and a
-   * payment or an order counts as refused only if a replica signs that.
+   * From `tidewater init fingerprint`. With it every result and every read rests on a replica's
+   * signature, except for feeds and `api`.
    */
   fingerprint?: string;
   /**
-   * Takes the gateway's word, which saves a round trip for each refusal. A dishonest gateway could
-   * then get an order signed twice, so turn it on only for one that you run
-   * (journal/trusting-a-gateway.md).
+   * Takes the gateway's word, which saves checking a signature for each answer. A dishonest gateway
+   * could then fake any answer, so turn it on only for one that you run (journal/trusting-a-gateway.md).
+   * With no fingerprint, `TIDEWATER_TRUSTS_GATEWAY=1` does the same in Node.
    */
   trustsGateway?: boolean;
   /** How long one call keeps trying. The default is `"30s"`. */
@@ -37,9 +40,11 @@ const FOR_NO_ACCOUNT = ["mint", "report", "timed_report"];
 
 /** One trader's connection. Commands for one ledger run in the order of their calls. */
 export class Client {
-  /** Every HTTP route, typed. A call tries each gateway, and throws in place of an `error`. */
+  /** Every HTTP route, typed and unchecked. A call tries each gateway, and throws in place of an `error`. */
   readonly api: Gateways["api"];
   readonly deployment: api.Deployment;
+  readonly #directory: Directory;
+  readonly #whereabouts: Whereabouts;
   readonly #sockets: Sockets;
   readonly #commands: Commands;
   readonly #owner: api.Key | undefined;
@@ -50,14 +55,16 @@ export class Client {
 
   private constructor(
     private readonly gateways: Gateways,
-    private readonly directory: Directory,
+    private readonly reads: Reads,
     options: Options,
   ) {
     const { key, account } = options;
     this.api = gateways.api;
-    this.deployment = directory.deployment;
+    this.deployment = reads.deployment;
+    this.#directory = new Directory(reads);
+    this.#whereabouts = new Whereabouts(gateways, reads);
     this.#sockets = new Sockets(gateways);
-    this.#commands = new Commands(gateways, this.#sockets, directory, key, options);
+    this.#commands = new Commands(gateways, this.#sockets, this.#directory, reads, key, options);
     this.#owner = account ?? key?.publicKey;
     this.#principal = account === key?.publicKey ? undefined : account;
     this.#child = key && account && isParent(key.publicKey, account) ? account : undefined;
@@ -65,15 +72,16 @@ export class Client {
 
   /** Connects through the first of `urls` that answers. */
   static async connect(urls: string | string[], options: Options = {}): Promise<Client> {
-    const { key, fingerprint, patience = "30s" } = options;
-    const { trustsGateway = !key && !fingerprint } = options;
+    const { fingerprint, patience = "30s" } = options;
+    const { env } = (globalThis as { process?: { env?: Record<string, unknown> } }).process ?? {};
+    const { trustsGateway = !fingerprint && env?.TIDEWATER_TRUSTS_GATEWAY === "1" } = options;
     if (!fingerprint && !trustsGateway) {
       throw new TypeError("give the deployment's `fingerprint`, or `trustsGateway` if you run it");
     }
     const account = options.account === undefined ? undefined : await publicKey(options.account);
     const gateways = new Gateways([urls].flat(), milliseconds(patience));
-    const directory = await Directory.read(gateways, fingerprint, trustsGateway);
-    return new Client(gateways, directory, { ...options, account });
+    const reads = new Reads(gateways, await fetchFile(gateways, fingerprint), trustsGateway);
+    return new Client(gateways, reads, { ...options, account });
   }
 
   /** Ends its feeds. A command that is under way fails with `OutcomeUnknown`. */
@@ -84,12 +92,12 @@ export class Client {
 
   /** The id of the market with this name. */
   market(name: string): api.MarketId {
-    return this.directory.find("market", name).id;
+    return this.#directory.find("market", name).id;
   }
 
   /** An asset's id, name and ledger. */
   asset(nameOrId: string | api.AssetId): api.AssetName {
-    return this.directory.find("asset", nameOrId);
+    return this.#directory.find("asset", nameOrId);
   }
 
   /** Runs up to 100 instructions, and returns a result for each, refused or not. */
@@ -151,15 +159,13 @@ export class Client {
 
   /** Sends cash at the venue `to` the parent or another sub-account, which must be open. */
   async transferCash(to: api.Key, value: api.Usd): Promise<void> {
-    const from = this.#ofOwner().params.path.account;
+    const from = this.#account();
     await this.execute(VENUE, { type: "transfer_cash", from, to, value });
   }
 
   /** Up to 1,000 of the sub-accounts that hold or owe anything on a ledger, in order of key. */
   async subAccounts(ledger = VENUE, after?: api.Key): Promise<api.Key[]> {
-    const path = { ledger: String(ledger), parent: this.#ofOwner().params.path.account };
-    const params = { path, query: { after } };
-    return (await body(this.api.GET("/v1/ledgers/{ledger}/sub-accounts/{parent}", { params })))
+    return (await this.query(ledger, { type: "sub_accounts", parent: this.#account(), after }))
       .value;
   }
 
@@ -178,30 +184,37 @@ export class Client {
     return this.#commands.resend(signed);
   }
 
+  /** Any read of a ledger, under a replica's signature. */
+  query<Asked extends api.Query>(ledger: api.LedgerId, query: Asked): Promise<Read<Asked>> {
+    return this.reads.query(ledger, query);
+  }
+
+  /** It also teaches `market` and `asset` the names that the deployment file lacks. */
   async listings(): Promise<api.Listings> {
-    const { value } = await body(this.api.GET("/v1/listings"));
-    this.directory.learn(value);
+    const { value } = await this.query(VENUE, { type: "listings" });
+    this.#directory.learn(value);
     return value;
   }
 
   async book(market: api.MarketId, depth = 50): Promise<api.Book> {
-    const params = { path: { market: String(market) }, query: { depth } };
-    return (await body(this.api.GET("/v1/markets/{market}/book", { params }))).value;
+    return (await this.query(VENUE, { type: "book", market, depth })).value;
   }
 
   async account(): Promise<api.Account> {
-    return (await body(this.api.GET("/v1/accounts/{account}", this.#ofOwner()))).value;
+    return (await this.query(VENUE, { type: "account", account: this.#account() })).value;
   }
 
   /** Where the collateral is: free, locked, claimed or in flight. */
   async collateral(): Promise<api.Whereabouts> {
-    return body(this.api.GET("/v1/accounts/{account}/collateral", this.#ofOwner()));
+    const params = { path: { account: this.#account() } };
+    if (!this.reads.trustsGateway) return this.#whereabouts.of(params.path.account);
+    return body(this.api.GET("/v1/accounts/{account}/collateral", { params }));
   }
 
   /** What `trade` would do to margin and liquidation prices. */
   async preview(instructions: api.Instruction[]): Promise<api.Preview> {
-    const request = { ...this.#ofOwner(), body: { type: "trade" as const, instructions } };
-    return (await body(this.api.POST("/v1/accounts/{account}/preview", request))).value;
+    const action = { type: "trade" as const, instructions };
+    return (await this.query(VENUE, { type: "preview", account: this.#account(), action })).value;
   }
 
   /** Gives `listener` a snapshot and then every update, in order. Call the result to stop. */
@@ -233,8 +246,8 @@ export class Client {
     return action;
   }
 
-  #ofOwner(): { params: { path: { account: api.Key } } } {
+  #account(): api.Key {
     if (!this.#owner) throw new TypeError("give the client a `key` or an `account`");
-    return { params: { path: { account: this.#owner } } };
+    return this.#owner;
   }
 }

@@ -2,17 +2,11 @@
 
 import { FalseAnswer } from "./errors.js";
 import { type Gateways, body } from "./gateways.js";
-import type { Outcomes } from "./outcomes.js";
+import type { Reads } from "./reads.js";
 import type { LedgerId, Stamp } from "./schema.js";
 import { SharedReads, now, sleep, slept } from "./time.js";
 
 const KEPT_MS = 5_000;
-const NO_COMMAND = {
-  signer: "0".repeat(64),
-  request: "0".repeat(32),
-  deadline: 0,
-  digest: "0".repeat(64),
-};
 
 interface Reading {
   /** The ledger's clock in milliseconds, less `now()`. */
@@ -26,7 +20,7 @@ export class Clocks {
 
   constructor(
     private readonly gateways: Gateways,
-    private readonly outcomes: Outcomes,
+    private readonly reads: Reads,
     private readonly skewMaxMs: number,
   ) {}
 
@@ -51,9 +45,8 @@ export class Clocks {
     const reading = { offsetMs: clock.now / 1_000 - now(), sleptMs };
     const aheadMs = clock.now / 1_000 - Date.now();
     if (aheadMs <= this.skewMaxMs) return reading;
-    for await (const { stamp } of this.outcomes.signed(ledger, NO_COMMAND)) {
-      if ((clock.now - stamp) / 1_000 <= this.skewMaxMs) return reading;
-    }
+    const signed = await this.reads.signed(ledger, { type: "versions" }).catch(() => null);
+    if (signed && (clock.now - signed.at.stamp) / 1_000 <= this.skewMaxMs) return reading;
     throw new FalseAnswer(
       `the gateway says that the clock of ledger ${ledger} is ${Math.round(aheadMs / 1_000)} s ` +
         "ahead of this machine's, and no replica confirms it",

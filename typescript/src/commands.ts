@@ -8,6 +8,7 @@ import type { Gateways } from "./gateways.js";
 import type { SecretKey } from "./keys.js";
 import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
+import type { Reads } from "./reads.js";
 import { countCall, newRequest } from "./revocations.js";
 import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
 import type { Sockets } from "./sockets.js";
@@ -41,12 +42,13 @@ export class Commands {
     private readonly gateways: Gateways,
     private readonly sockets: Sockets,
     private readonly directory: Directory,
+    private readonly reads: Reads,
     private readonly key: SecretKey | undefined,
     { deadline = "10s", orderDeadline = "3s", clockSkewMax = "5s", beforeSending }: CommandOptions,
   ) {
     this.#beforeSending = beforeSending;
-    this.#outcomes = new Outcomes(gateways, directory);
-    this.#clocks = new Clocks(gateways, this.#outcomes, milliseconds(clockSkewMax));
+    this.#outcomes = new Outcomes(gateways, reads);
+    this.#clocks = new Clocks(gateways, reads, milliseconds(clockSkewMax));
     this.#deadlineMs = milliseconds(deadline);
     this.#orderDeadlineMs = milliseconds(orderDeadline);
   }
@@ -64,7 +66,7 @@ export class Commands {
     await this.directory.check(ledger, action);
     const deadline = await this.#clocks.stampAt(ledger, expires);
     return this.key.sign({
-      deployment: this.directory.deployment.id,
+      deployment: this.reads.deployment.id,
       ledger,
       signer: this.key.publicKey,
       request: await newRequest(deadline, start),
@@ -94,6 +96,7 @@ export class Commands {
 
   async #settle(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {
     const url = this.gateways.current;
+    if (!this.reads.trustsGateway) this.reads.replicas.prepare(ledger, url);
     const report = await this.#sendInTurn(ledger, signing, expires);
     // A gateway can answer every request in time, and still be too slow for a deadline.
     if (expires && "reason" in report && report.reason.code === "deadline_passed")
@@ -111,7 +114,8 @@ export class Commands {
   /** Signatures finish in any order, so each command waits for the call before it. */
   #sendInTurn(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Report> {
     const last = this.#queues.get(ledger);
-    const outbox = last?.outbox ?? new Outbox(this.gateways, this.sockets);
+    const outbox =
+      last?.outbox ?? new Outbox(this.gateways, this.sockets, !this.reads.trustsGateway);
     return new Promise((resolve, reject) => {
       const queued = Promise.allSettled([last?.queued, signing])
         .then(async () => resolve(outbox.send(await signing, expires)))

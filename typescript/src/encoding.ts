@@ -16,7 +16,7 @@ import {
   u64,
 } from "./borsh.js";
 import type * as api from "./schema.js";
-import { type Bytes, microseconds, millionths } from "./values.js";
+import { type Bytes, joined, microseconds, millionths } from "./values.js";
 
 const key = hex(32);
 const id = hex(16);
@@ -152,17 +152,21 @@ const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate"
   revoke: [24, { orders: list(revocation) }],
 }) as Encoder<api.Action>;
 
-const command = record<api.Command>({
-  deployment: id,
-  ledger: u16,
-  signer: key,
-  request: id,
-  deadline: u64,
-  action,
-});
+const header = { deployment: id, ledger: u16, signer: key, request: id, deadline: u64 };
+const command = record<api.Command>({ ...header, action });
 
 export function signingBytes(value: api.Command): Bytes {
   return encode("tidewater/command/1", command, value);
+}
+
+/** The ledger that an answer is of. */
+export interface Subject {
+  deployment: api.DeploymentId;
+  ledger: api.LedgerId;
+}
+
+export function subjectBytes(domain: string, value: Subject): Bytes {
+  return encode(domain, record<Subject>({ deployment: id, ledger: u16 }), value);
 }
 
 interface Outcome {
@@ -230,6 +234,32 @@ const replica = record<api.ReplicaInfo>({
   metrics_address: text,
   generation: (value, out) => u64(value ?? 0, out),
 });
+type Change = Extract<api.Operation, { type: "set_operators" | "replace_replica" }>;
+type Mandate =
+  | { type: "operate"; operation: Change }
+  | { type: "propose"; operation: Change; basis?: api.Hash | null; restored?: api.Stamp | null };
+
+const operation = choice<Change>({
+  set_operators: [5, { operators: keySet }],
+  replace_replica: [6, { replica: u8, with: replica }],
+});
+const mandate = record<api.Command>({
+  ...header,
+  action: choice<Mandate>({
+    operate: [12, { operation }],
+    propose: [13, { operation, basis: optional(hex(32)), restored: optional(u64) }],
+  }) as Encoder<api.Action>,
+});
+
+/** What the operators signed to replace a replica or themselves. */
+export function mandateBytes(value: api.Command): Bytes {
+  return encode("tidewater/command/1", mandate, value);
+}
+
+export function basisBytes(operators: api.KeySet): Bytes {
+  return encode("tidewater/basis/1", keySet, operators);
+}
+
 const ledger = record<api.LedgerInfo>({
   name: text,
   operators: keySet,
@@ -281,22 +311,40 @@ const laterAsset = record<api.AssetName & { kind: string }>({
   ledger: u16,
 });
 
-const deployment: Encoder<api.Deployment> = ({ added_links = [], later = {}, ...rest }, out) => {
-  founding(rest as Founding, out);
-  for (const keys of added_links) keySet(keys, out);
-  for (const it of later.market ?? []) laterMarket({ ...it, kind: "market" }, out);
-  for (const it of later.asset ?? []) laterAsset({ ...it, kind: "asset" }, out);
-};
+/** The founding terms that files of earlier releases lack. */
+interface LaterTerms {
+  founding_version?: number | null;
+  overtime?: api.Span | null;
+}
 
 /** What a deployment file's fingerprint is the SHA-256 of. */
 export function deploymentBytes(value: api.Deployment): Bytes {
-  return encode("tidewater/deployment/1", deployment, value);
+  const { market = [], asset = [] } = value.later ?? {};
+  const [start, end] = deploymentEnds(value);
+  const markets = market.map((it) => laterNameBytes("market", it));
+  return joined([start, ...markets, ...asset.map((it) => laterNameBytes("asset", it)), end]);
 }
 
-/** What a later listing adds to the end of `deploymentBytes`. */
+/** The parts of `deploymentBytes` before and after the later listings. */
+export function deploymentEnds(value: api.Deployment & LaterTerms): [Bytes, Bytes] {
+  const { added_links = [], founding_version, overtime, ...rest } = value;
+  delete rest.later;
+  const start = [...encode("tidewater/deployment/1", founding, rest as Founding)];
+  for (const keys of added_links) keySet(keys, start);
+  const end: number[] = [];
+  const term = <T>(name: string, encoder: Encoder<T>, given?: T | null) => {
+    if (given == null) return;
+    text(name, end);
+    encoder(given, end);
+  };
+  term("founding_version", u16, founding_version);
+  term("overtime", span, overtime);
+  return [new Uint8Array(start), new Uint8Array(end)];
+}
+
 export function laterNameBytes(kind: string, name: api.MarketName | api.AssetName): Bytes {
   const out: number[] = [];
-  if ("ledger" in name) laterAsset({ ...name, kind }, out);
+  if (kind === "asset") laterAsset({ ...(name as api.AssetName), kind }, out);
   else laterMarket({ ...name, kind }, out);
   return new Uint8Array(out);
 }

@@ -26,7 +26,7 @@ export class Unreachable extends TidewaterError {
   override readonly name = "Unreachable";
 }
 
-/** A gateway contradicts the deployment file or this machine's clock. Nothing was signed. */
+/** A gateway contradicts a signature, the deployment file or this machine's clock. */
 export class FalseAnswer extends TidewaterError {
   override readonly name = "FalseAnswer";
 }

@@ -5,7 +5,9 @@
  * lists cut short, and whichever cut has the fingerprint is the file that was meant.
  */
 
-import { deploymentBytes, laterNameBytes } from "./encoding.js";
+import { deploymentBytes, deploymentEnds, laterNameBytes } from "./encoding.js";
+import { FalseAnswer } from "./errors.js";
+import { type Gateways, body } from "./gateways.js";
 import { sha256 } from "./keys.js";
 import type { Deployment, Listings } from "./schema.js";
 import { type Bytes, joined } from "./values.js";
@@ -13,11 +15,28 @@ import { type Bytes, joined } from "./values.js";
 /** Enough for 1,024 later markets, 64 later assets and three added ledgers. */
 const TRIES_MAX = 1 << 18;
 
+/** Fetches the deployment file, from a gateway whose copy has the `fingerprint` if one is given. */
+export function fetchFile(gateways: Gateways, fingerprint?: string): Promise<Deployment> {
+  const read = async (url: string) => {
+    const copy = await body(gateways.only(url).GET("/v1/deployment"));
+    if (fingerprint === undefined) return copy;
+    // The gateway's file may be from before the listings that the fingerprint covers.
+    const listings = async () => (await body(gateways.only(url).GET("/v1/listings"))).value;
+    const file = await fileWith(fingerprint, copy)
+      .then(async (it) => it ?? fileWith(fingerprint, withListings(copy, await listings())))
+      .catch(() => undefined);
+    if (file) return file;
+    gateways.leave(url);
+    throw new FalseAnswer(
+      `no gateway has a deployment file with the fingerprint ${fingerprint}; ` +
+        "if a replica has been replaced, ask the operators for the new one",
+    );
+  };
+  return gateways.ask(read, (error) => error instanceof FalseAnswer);
+}
+
 /** `copy`, without whatever was added after the file had this fingerprint. */
-export async function fileWith(
-  fingerprint: string,
-  copy: Deployment,
-): Promise<Deployment | undefined> {
+async function fileWith(fingerprint: string, copy: Deployment): Promise<Deployment | undefined> {
   const wanted = fingerprint.trim().toLowerCase();
   if ((await sha256(deploymentBytes(copy))) === wanted) return copy;
   const { market = [], asset = [] } = copy.later ?? {};
@@ -27,10 +46,10 @@ export async function fileWith(
   for (let added = 0, tries = 0; added <= links.length; added++) {
     const ledger = copy.ledger.slice(0, copy.ledger.length - links.length + added);
     const founded = { ...copy, ledger, added_links: links.slice(0, added), later: {} };
-    const start = deploymentBytes(founded);
+    const [start, terms] = deploymentEnds(founded);
     for (const [markets, middle] of marketBytes.entries()) {
       if ((tries += assetBytes.length) > TRIES_MAX) return undefined;
-      const hashes = assetBytes.map((end) => sha256(joined([start, middle, end])));
+      const hashes = assetBytes.map((end) => sha256(joined([start, middle, end, terms])));
       const assets = (await Promise.all(hashes)).indexOf(wanted);
       if (assets < 0) continue;
       return {
@@ -43,7 +62,7 @@ export async function fileWith(
 }
 
 /** `copy` as a refresh would leave it after these `listings`. */
-export function withListings(copy: Deployment, { markets, assets }: Listings): Deployment {
+function withListings(copy: Deployment, { markets, assets }: Listings): Deployment {
   const later = {
     market: markets.slice(copy.market?.length).map(({ market: { id, name } }) => ({ id, name })),
     asset: assets

@@ -11,7 +11,7 @@ export const OF_ONE_GATEWAY = ["history_off", "risk_off", "history_damaged", "un
 export const CLOSED = "the client is closed";
 
 /** An answer that lacks what a silent ledger knows. Another gateway may have a whole one. */
-class Incomplete<T> extends Error {
+export class Incomplete<T> extends Error {
   constructor(
     readonly answer: T,
     readonly ledgersMissing: number,
@@ -54,8 +54,9 @@ export class Gateways {
   }
 
   /** One gateway's routes, with no second attempt. */
-  only(baseUrl: string): Client<paths> {
-    const fetch = async (request: Request) => (await attempt(request.url, request)).response;
+  only(baseUrl: string, silenceMs?: number): Client<paths> {
+    const fetch = async (request: Request) =>
+      (await attempt(request.url, request, silenceMs)).response;
     return createClient({ baseUrl, fetch });
   }
 

@@ -7,6 +7,7 @@ import { ATTEMPT_MS } from "./time.js";
 export async function attempt(
   url: string,
   request: Request,
+  silenceMs = ATTEMPT_MS,
 ): Promise<{ response: Response; json?: unknown }> {
   const silence = new AbortController();
   // Node can lose an abort once it has collected the request, so the wait does not depend on one.
@@ -15,7 +16,7 @@ export async function attempt(
       const timer = setTimeout(() => {
         reject(new Error("it did not answer"));
         stop();
-      }, ATTEMPT_MS);
+      }, silenceMs);
       void next.then(resolve, reject).finally(() => clearTimeout(timer));
     });
   const { method, headers } = request;

@@ -4,6 +4,7 @@ export { FalseAnswer, OutcomeUnknown, Refused, TidewaterError, Unreachable } fro
 export type { FeedListener } from "./feeds.js";
 export { SecretKey, addressOf, publicKey } from "./keys.js";
 export * as orders from "./orders.js";
+export type { Read } from "./reads.js";
 export type * from "./schema.js";
 export { subAccountKey } from "./sub-accounts.js";
 export { decimal, microseconds, millionths } from "./values.js";

@@ -14,23 +14,26 @@
 import { fits, opensRisk } from "./actions.js";
 import { type Reason, messageOf } from "./errors.js";
 import { CLOSED, type Gateways, OF_ONE_GATEWAY } from "./gateways.js";
-import type { Done, FeedMessage, Retry, Signed } from "./schema.js";
+import type { Done, FeedMessage, Retry, Signed, SignedAnswer } from "./schema.js";
 import type { Socket, Sockets } from "./sockets.js";
 import { ATTEMPT_MS, backoffMs, now, sleep } from "./time.js";
 
 /** Half of what a gateway takes from one connection, so that a burst waits here and is not shed. */
 const IN_FLIGHT_BYTES_MAX = 512 << 10;
 /** The largest message that a gateway takes, less room for its other fields. */
-const COMMAND_BYTES_MAX = (64 << 10) - 64;
+const COMMAND_BYTES_MAX = (64 << 10) - 96;
 /** A ledger takes no deadline that is further ahead. */
 const DEADLINE_MAX_MS = 60_000;
 /** Refusals that another gateway need not repeat. */
 const ELSEWHERE = [...OF_ONE_GATEWAY, "other_site", "wrong_deployment"];
 
-/** What gateways say became of a command. Only `unsent` is this process's own knowledge. */
+/**
+ * What gateways say became of a command. Only `unsent` is this process's own knowledge. An `envelope`
+ * is the signed text that the report was read from, which has yet to be checked.
+ */
 export type Report =
-  | { type: "done"; done: Done }
-  | { type: "refused"; reason: Reason }
+  | { type: "done"; done: Done; envelope?: SignedAnswer }
+  | { type: "refused"; reason: Reason; envelope?: SignedAnswer }
   | { type: "unsent"; reason: Reason }
   | { type: "dropped"; wasOnlyShed: boolean }
   | { type: "unknown"; cause: string };
@@ -64,6 +67,16 @@ interface Answer {
   block?: number;
 }
 
+function opened(body: unknown): Answer & { envelope?: SignedAnswer } {
+  const envelope = body as SignedAnswer | null;
+  if (typeof envelope?.text !== "string") return { ...(body as Answer), envelope: undefined };
+  try {
+    return { ...(JSON.parse(envelope.text) as Answer), envelope };
+  } catch {
+    return {};
+  }
+}
+
 /** A copy's fate, and its command's report unless it needs another copy. */
 function judge(
   entry: Entry,
@@ -73,15 +86,15 @@ function judge(
 ): [Fate, Report?] {
   if (message.type !== "result") return [Fate.GivenUp];
   const { action } = entry.signed.command;
-  const { done, error: reason, retry, block } = { ...(message.body as Answer) };
+  const { envelope, done, error: reason, retry, block } = opened(message.body);
   if (message.status === 200 && done && fits(action, done))
-    return [Fate.Decided, { type: "done", done }];
-  if (!reason?.code || !retry) return [Fate.GivenUp];
+    return [Fate.Decided, { type: "done", done, envelope }];
+  if (!reason?.code || !(retry ?? envelope)) return [Fate.GivenUp];
   const unknown: Report = { type: "unknown", cause: reason.message ?? reason.code };
   // A deadline comes within range as time passes, and a proxy may have kept a copy.
   if (reason.code === "deadline_too_far" || reason.code === "outcome_forgotten")
     return [Fate.TurnedAway, unknown];
-  if (block != null) return [Fate.Decided, { type: "refused", reason }];
+  if (block != null) return [Fate.Decided, { type: "refused", reason, envelope }];
   if (reason.code === "overloaded") {
     const isDropped = opensRisk(action) && !entry.isInDoubt;
     return [Fate.TurnedAway, isDropped ? { type: "dropped", wasOnlyShed: true } : undefined];
@@ -104,6 +117,7 @@ class Round {
 
   constructor(
     private readonly socket: Socket,
+    private readonly signedResults: boolean,
     private readonly gatewayCount: number,
     private readonly take: () => Entry | undefined,
     /** The gateway had the only copy of an order, and has revoked it unasked. */
@@ -129,7 +143,7 @@ class Round {
 
   #send(entry: Entry): void {
     if (!this.#inFlight.size) this.#restartTimer();
-    const id: number = this.socket.command(entry.text, {
+    const id: number = this.socket.command(entry.text, this.signedResults, {
       hear: (message) => {
         const said = message.type === "result" && (message.body as Answer | null)?.error?.message;
         const verdict = judge(entry, message, this.socket.url, this.gatewayCount);
@@ -180,6 +194,7 @@ export class Outbox {
   constructor(
     private readonly gateways: Gateways,
     private readonly sockets: Sockets,
+    private readonly signedResults: boolean,
   ) {}
 
   /** A new command `expires` at its deadline. One that may have been sent before has no such time. */
@@ -238,10 +253,18 @@ export class Outbox {
       const take = () =>
         this.gateways.current === url ? this.#first() && this.#due.pop() : undefined;
       const leave = () => this.gateways.leave(url);
-      const round: Round = new Round(socket, this.gateways.urls.length, take, leave, () => {
-        this.#round = undefined;
-        resolve(round);
-      });
+      const { signedResults, gateways } = this;
+      const round: Round = new Round(
+        socket,
+        signedResults,
+        gateways.urls.length,
+        take,
+        leave,
+        () => {
+          this.#round = undefined;
+          resolve(round);
+        },
+      );
       this.#round = round;
       round.fill();
     });

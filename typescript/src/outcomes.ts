@@ -1,19 +1,20 @@
 /**
  * Decides what became of a command, by the rule in docs/outcome-cases.json.
  *
- * A gateway that passed a command on and called it refused would have its client sign another, and
- * both would run. So such an answer counts only once a replica has signed it.
+ * A gateway could drop a command and call it done, or pass it on and call it refused. So unless it is
+ * trusted, only a receipt that a replica has signed counts.
  */
 
-import { isHarmfulTwice, leavesUndone, opensRisk } from "./actions.js";
-import { type Directory, VENUE } from "./directory.js";
+import { opensRisk } from "./actions.js";
+import { resultBytes, signerOf } from "./answers.js";
 import { outcomeBytes, signingBytes } from "./encoding.js";
 import { OutcomeUnknown, type Reason, Refused } from "./errors.js";
 import { type Gateways, body } from "./gateways.js";
-import { sha256, verify } from "./keys.js";
+import { sha256 } from "./keys.js";
 import type { Report } from "./outbox.js";
+import { type Reads, VENUE } from "./reads.js";
 import { Revocations } from "./revocations.js";
-import type { Command, CommandId, Done, LedgerId, Signed, SignedOutcome } from "./schema.js";
+import type { Command, CommandId, Done, Signed, SignedAnswer } from "./schema.js";
 import { ATTEMPT_MS, backoffMs, now, sleep } from "./time.js";
 
 type Receipt = { done: Done } | { error: Reason };
@@ -29,9 +30,9 @@ export class Outcomes {
 
   constructor(
     private readonly gateways: Gateways,
-    private readonly directory: Directory,
+    private readonly reads: Reads,
   ) {
-    this.#revocations = new Revocations(gateways, directory);
+    this.#revocations = new Revocations(gateways, reads);
   }
 
   /** What was done. Otherwise this throws `Refused` or `OutcomeUnknown`. */
@@ -39,12 +40,15 @@ export class Outcomes {
     if (report.type === "unsent") throw new Refused(report.reason);
     if (report.type === "unknown") throw new OutcomeUnknown(signed, report.cause);
     const { command } = signed;
-    const isBelieved = this.directory.trustsGateway || !isHarmfulTwice(command.action);
+    const [url, envelope] = [this.gateways.current, "envelope" in report && report.envelope];
+    const isBelieved =
+      this.reads.trustsGateway || (envelope && (await this.#isSigned(command, envelope)));
+    if (!isBelieved && (envelope || report.type === "done")) this.gateways.leave(url);
     let receipt: Receipt | null;
     /** Why every copy was turned away, which says more than that the command then expired. */
     let turnedAway: Reason | undefined;
     if (report.type === "done") {
-      if (isBelieved || !leavesUndone(command.action, report.done)) return report.done;
+      if (isBelieved) return report.done;
       receipt = await this.#receipt(command);
     } else if (report.type === "refused") {
       const isLate = report.reason.code === "deadline_passed";
@@ -60,7 +64,7 @@ export class Outcomes {
       receipt = await this.#finalReceipt(command, report.wasOnlyShed, expires);
     }
     if (!receipt) {
-      const claim = report.type === "refused" ? report.reason.code : "that it was not done in full";
+      const claim = report.type === "refused" ? report.reason.code : `that it was ${report.type}`;
       throw new OutcomeUnknown(signed, `the gateway says ${claim}, but no replica confirms it`);
     }
     if ("done" in receipt) return receipt.done;
@@ -70,23 +74,14 @@ export class Outcomes {
     throw new Refused(turnedAway && error.code === "deadline_passed" ? turnedAway : error);
   }
 
-  /** Each gateway's answer about a command, if a replica in the deployment file has signed it. */
-  async *signed(ledger: LedgerId, command: CommandId): AsyncGenerator<SignedOutcome> {
-    const { id: deployment, ledger: ledgers } = this.directory.deployment;
-    const replicas = ledgers[ledger]?.replica.map((it) => it.identity) ?? [];
-    const request = { params: { path: { ledger: String(ledger) } }, body: { command, replicas } };
-    const ask = async (url: string) => {
-      const answer = await body(
-        this.gateways.only(url).POST("/v1/ledgers/{ledger}/outcome", request),
-      );
-      const { stamp, receipt, replica, signature } = answer;
-      const bytes = outcomeBytes({ deployment, ledger, command, stamp, receipt });
-      return replicas.includes(replica) && (await verify(replica, signature, bytes)) && answer;
-    };
-    for (const url of new Set([this.gateways.current, ...this.gateways.urls])) {
-      const outcome = await ask(url).catch(() => null);
-      if (outcome) yield outcome;
-    }
+  async #isSigned(command: Command, envelope: SignedAnswer): Promise<boolean> {
+    const [{ ledger }, { deployment, replicas }] = [command, this.reads];
+    const digest = await sha256(signingBytes(command));
+    const bytes = resultBytes({ deployment: deployment.id, ledger }, digest, envelope);
+    const signer = await signerOf(bytes, envelope);
+    if (!signer) return false;
+    const believes = (url: string) => replicas.believes(ledger, url, signer);
+    return this.gateways.ask(believes, () => false).catch(() => false);
   }
 
   /** Whether it is an order that opens risk, and a replica signs that it can now never run. */
@@ -97,8 +92,30 @@ export class Outcomes {
 
   /** There is none while the command may still run, or if no replica says. */
   async #receipt(command: Command): Promise<Receipt | null> {
-    for await (const outcome of this.signed(command.ledger, await idOf(command))) {
-      const receipt = JSON.parse(outcome.receipt) as Receipt | null;
+    const [{ ledger }, id] = [command, await idOf(command)];
+    const { deployment, trustsGateway } = this.reads;
+    const ask = async (url: string) => {
+      const replicas = trustsGateway ? [] : await this.reads.replicas.believed(ledger, url);
+      const request = {
+        params: { path: { ledger: String(ledger) } },
+        body: { command: id, replicas },
+      };
+      const told = await body(
+        this.gateways.only(url).POST("/v1/ledgers/{ledger}/outcome", request),
+      );
+      const { stamp, receipt } = told;
+      const bytes = outcomeBytes({
+        deployment: deployment.id,
+        ledger,
+        command: id,
+        stamp,
+        receipt,
+      });
+      const isTrue = trustsGateway || replicas.includes((await signerOf(bytes, told)) ?? "");
+      return isTrue ? (JSON.parse(receipt) as Receipt | null) : null;
+    };
+    for (const url of new Set([this.gateways.current, ...this.gateways.urls])) {
+      const receipt = await ask(url).catch(() => null);
       if (receipt) return receipt;
     }
     return null;

@@ -5,13 +5,14 @@
  * That takes each order's secret, which this process derives from the start of its request id.
  */
 
-import { type Directory, VENUE } from "./directory.js";
+import { signerOf } from "./answers.js";
 import { commandIdBytes, revokedBytes, secretBytes } from "./encoding.js";
 import { type Gateways, body } from "./gateways.js";
-import { sha256, verify } from "./keys.js";
+import { sha256 } from "./keys.js";
+import { type Reads, VENUE } from "./reads.js";
 import type { CommandId, Hash } from "./schema.js";
 import { sleep } from "./time.js";
-import { fromHex, toHex } from "./values.js";
+import { fromHex, randomHex } from "./values.js";
 
 const ORDERS_MAX = 256;
 /** A leader sheds every 2 ms, so this puts a burst's orders in a few requests. */
@@ -19,10 +20,6 @@ const GATHER_MS = 5;
 
 let seed: string | undefined;
 let calls: bigint | undefined;
-
-function randomHex(bytes: number): string {
-  return toHex(crypto.getRandomValues(new Uint8Array(bytes)));
-}
 
 async function secretOf(request: string): Promise<string> {
   seed ??= randomHex(32);
@@ -46,7 +43,7 @@ export class Revocations {
 
   constructor(
     private readonly gateways: Gateways,
-    private readonly directory: Directory,
+    private readonly reads: Reads,
   ) {}
 
   /**
@@ -65,18 +62,19 @@ export class Revocations {
   async #send(orders: CommandId[]): Promise<Set<Hash>> {
     await sleep(GATHER_MS);
     if (this.#gathering?.orders === orders) this.#gathering = undefined;
-    const { id: deployment, ledger: ledgers } = this.directory.deployment;
-    const replicas = ledgers[VENUE]?.replica.map((it) => it.identity) ?? [];
-    const gateway = this.gateways.only(this.gateways.current);
+    const [deployment, url] = [this.reads.deployment.id, this.gateways.current];
+    const [replicas, gateway] = [
+      await this.reads.replicas.believed(VENUE, url),
+      this.gateways.only(url),
+    ];
     const secrets = await Promise.all(orders.map((it) => secretOf(it.request)));
     const { lists } = await body(
       gateway.POST("/v1/revoke", { body: { orders, secrets, replicas } }),
     );
     const revoked = new Set<Hash>();
-    for (const { orders: listed, replica, signature } of lists.slice(0, ORDERS_MAX)) {
-      const bytes = revokedBytes({ deployment, orders: listed });
-      if (replicas.includes(replica) && (await verify(replica, signature, bytes)))
-        for (const it of listed) revoked.add(it);
+    for (const list of lists.slice(0, ORDERS_MAX)) {
+      const signer = await signerOf(revokedBytes({ deployment, orders: list.orders }), list);
+      if (signer && replicas.includes(signer)) for (const it of list.orders) revoked.add(it);
     }
     return revoked;
   }

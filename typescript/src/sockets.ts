@@ -51,9 +51,10 @@ export class Socket {
   }
 
   /** Sends the JSON text of a signed command. Later commands get higher ids. */
-  command(signed: string, listener: Listener): number {
+  command(signed: string, signedResult: boolean, listener: Listener): number {
     const id = this.#listen(listener);
-    this.#send(`{"type":"command","id":${id},"signed":${signed}}`);
+    const asks = signedResult ? ',"signed_result":true' : "";
+    this.#send(`{"type":"command","id":${id}${asks},"signed":${signed}}`);
     return id;
   }
 

@@ -59,3 +59,7 @@ export function joined(parts: Uint8Array[]): Bytes {
   parts.reduce((at, it) => (all.set(it, at), at + it.length), 0);
   return all;
 }
+
+export function randomHex(bytes: number): string {
+  return toHex(crypto.getRandomValues(new Uint8Array(bytes)));
+}

@@ -4,7 +4,14 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, test } from "node:test";
 import { SCHEMA_FILE, schemaOf } from "../scripts/schema.js";
-import { type Refused, SecretKey, type Signed, orders } from "../src/index.js";
+import {
+  type Refused,
+  SecretKey,
+  type Signed,
+  orders,
+  type Whereabouts,
+  microseconds,
+} from "../src/index.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -147,4 +154,23 @@ test("a refused read or feed says why", async () => {
     );
   assert.match(((await depthOf(7)) as Refused).message, /levels must be one of/);
   assert.equal(((await depthOf(5)) as { type: string }).type, "book");
+});
+
+test("the collateral is what an honest gateway computes", async () => {
+  const { key, client, lien } = await cluster.trader();
+  await client.lock("SALT", "50", "2h");
+  await client.topUp(lien, "200", "48h");
+  const settled = (it: Whereabouts) => it.liens.every((lien) => lien.in_flight?.locking === "0");
+  const ours = await eventually(() => client.collateral().then((it) => (settled(it) ? it : null)));
+  const theirs = await (await cluster.client({ key, trustsGateway: true })).collateral();
+  const spans = ["time_left", "renew_within"] as const;
+  const steady = (it: Whereabouts): unknown =>
+    JSON.parse(JSON.stringify(it), (name, value: unknown) =>
+      ["at", "credit", "margin", ...spans].includes(name) ? !!value : value,
+    );
+  assert.deepEqual(steady(ours), steady(theirs));
+  for (const name of spans) {
+    const [one, other] = [ours, theirs].map((it) => Number(microseconds(it.liens[0]![name]!)));
+    assert.ok(Math.abs(one! - other!) < 30e6, name);
+  }
 });

@@ -12,7 +12,7 @@ const EXIT = orders.limit(0, "sell", "1", "100", { reduce_only: true });
 
 test("commands are pipelined, and resent in order after a broken socket", async (context) => {
   const gateway = new StandIn();
-  gateway.answer = (copy) => (copy < 49 ? undefined : copy === 49 ? "lost" : "cancelled");
+  gateway.answer = (copy) => (copy < 49 ? undefined : copy === 49 ? "lost" : "signed cancelled");
   const client = await gateway.client(context);
   const sent = Array.from({ length: 50 }, (_, id) => orders.cancel(id));
   await Promise.all(sent.map((it) => client.order(it)));
@@ -77,7 +77,7 @@ test("only an order that may add to a position has the short deadline", async (c
 
 test("a clock that is ahead is believed only under a replica's signature", async (context) => {
   const gateway = new StandIn();
-  [gateway.aheadSeconds, gateway.signed] = [3_600, { by: "replica", receipt: null }];
+  gateway.aheadSeconds = 3_600;
   const client = await gateway.client(context);
   await assert.rejects(client.order(ORDER), FalseAnswer);
   assert.deepEqual(gateway.commands, []);
@@ -118,7 +118,7 @@ test("the listings are read again after a restore, but not after an election", a
 test("a market that is listed after the listings were read can be traded", async (context) => {
   const gateway = new StandIn();
   gateway.markets = [{ id: 1, name: "GOLD" }];
-  const client = await gateway.client(context, { fingerprint: undefined, trustsGateway: true });
+  const client = await gateway.client(context);
   await client.order(orders.limit(1, "buy", "1", "100"));
   gateway.markets.push({ id: 2, name: "LEAD" });
   await client.listings();
@@ -167,7 +167,9 @@ test("a wall clock that is set ahead makes no deadline later", async (context) =
   assert.ok(gateway.commands[1]!.deadline <= (wallClock() + 10_001) * 1e3);
 });
 
-test("a client that signs must say whom it trusts", async (context) => {
+test("a client must say whom it trusts", async (context) => {
+  delete process.env.TIDEWATER_TRUSTS_GATEWAY;
+  await assert.rejects(Client.connect("http://127.0.0.1:1"), /fingerprint/);
   await assert.rejects(new StandIn().client(context, { fingerprint: undefined }), /fingerprint/);
   await assert.rejects(
     Client.connect([], { key: await SecretKey.generate(), trustsGateway: true }),

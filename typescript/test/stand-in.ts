@@ -1,4 +1,4 @@
-/** A stand-in for a gateway, which answers whatever a test tells it to. */
+/** A stand-in for a gateway, which answers whatever a test tells it to, and signs as replicas do. */
 
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -7,7 +7,14 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { type WebSocket, WebSocketServer } from "ws";
-import { commandIdBytes, deploymentBytes, outcomeBytes, revokedBytes } from "../src/encoding.js";
+import { type Question, readBytes, resultBytes } from "../src/answers.js";
+import {
+  commandIdBytes,
+  deploymentBytes,
+  outcomeBytes,
+  revokedBytes,
+  signingBytes,
+} from "../src/encoding.js";
 import { Client, type Options, SecretKey } from "../src/index.js";
 import type * as api from "../src/index.js";
 import { sha256 } from "../src/keys.js";
@@ -40,10 +47,21 @@ export const TABLE = readDoc("outcome-cases.json") as {
   cases: Case[];
 };
 
-const REPLICA = await SecretKey.generate();
-const STRANGER = await SecretKey.generate();
-const KEYS = Array<string>(5).fill(REPLICA.publicKey);
-const DEPLOYMENT: api.Deployment = {
+export const newKeys = () => Promise.all(Array.from({ length: 5 }, () => SecretKey.generate()));
+export const [REPLICAS, OPERATORS] = [await newKeys(), await newKeys()];
+const [REPLICA, STRANGER] = [REPLICAS[0]!, await SecretKey.generate()];
+const KEYS = OPERATORS.map((it) => it.publicKey);
+
+export function seats(keys: SecretKey[], generations: number[] = []): api.ReplicaInfo[] {
+  const addresses = { peer_address: "", client_address: "", metrics_address: "" };
+  return keys.map((it, n) => ({
+    identity: it.publicKey,
+    generation: generations[n] ?? 0,
+    ...addresses,
+  }));
+}
+
+export const DEPLOYMENT: api.Deployment = {
   id: "07".repeat(16),
   protocol: { pace: "1s", stale_after: "1s", seizure_window: "1s", backlog_max: 1 },
   venue: {
@@ -60,9 +78,7 @@ const DEPLOYMENT: api.Deployment = {
       name: "tidewater",
       operators: KEYS,
       link_keys: KEYS,
-      replica: [
-        { identity: REPLICA.publicKey, peer_address: "", client_address: "", metrics_address: "" },
-      ],
+      replica: seats(REPLICAS),
     },
   ],
   asset: [],
@@ -83,11 +99,13 @@ const DEPLOYMENT: api.Deployment = {
   later: { market: [{ id: 1, name: "GOLD" }] },
 };
 
+const VENUE = { deployment: DEPLOYMENT.id, ledger: 0 };
+
 export class StandIn {
   readonly requests: api.FeedRequest[] = [];
   readonly commands: api.Command[] = [];
-  /** Names an answer from the table, or `lost`. Without one, the command stays unanswered. */
-  answer: (copy: number) => string | undefined = () => "placed";
+  /** Names an answer from the table, as its cases do. Without one, the command stays unanswered. */
+  answer: (copy: number) => string | undefined = () => "signed placed";
   answers = TABLE.answers;
   /** What it serves of the deployment file. With `null` it is unavailable. */
   file = (whole: api.Deployment): api.Deployment | null => whole;
@@ -99,6 +117,15 @@ export class StandIn {
   listingsRead = 0;
   markets: api.MarketName[] = [];
   socket?: WebSocket;
+  /** Who signs reads, and what the replicas route says. */
+  service = {
+    reader: REPLICA,
+    voters: REPLICAS,
+    listed: seats(REPLICAS),
+    mandates: Array<api.Signed>(),
+  };
+  /** What it has the replica sign in place of the client's question. */
+  tamper = (asked: Question): Question => asked;
 
   /** Serves until the test ends, and returns its address. */
   async start(context: TestContext): Promise<string> {
@@ -143,12 +170,48 @@ export class StandIn {
     if (request.type !== "command") return;
     const name = this.answer(this.commands.push(request.signed.command) - 1);
     if (name === "lost") socket.terminate();
-    else if (name)
-      socket.send(JSON.stringify({ type: "result", id: request.id, ...this.answers[name] }));
+    else if (name) void this.#result(socket, request, name);
+  }
+
+  async #result(
+    socket: WebSocket,
+    request: Extract<api.FeedRequest, { type: "command" }>,
+    words: string,
+  ): Promise<void> {
+    const [name, how] = words.split(" ").reverse();
+    let answer = this.answers[name!]!;
+    if (how && request.signed_result) {
+      const { command } = request.signed;
+      const meant = how === "borrowed" ? { ...command, request: "0".repeat(32) } : command;
+      const unsigned = {
+        text: JSON.stringify(answer.body),
+        path: ["ab".repeat(32)],
+      } as api.SignedAnswer;
+      const bytes = await resultBytes(VENUE, await sha256(signingBytes(meant)), unsigned);
+      const by = how === "signed" || how === "borrowed" ? "replica" : how;
+      answer = { status: 200, body: { ...unsigned, ...(await signed(by, bytes)) } };
+    }
+    socket.send(JSON.stringify({ type: "result", id: request.id, ...answer }));
+  }
+
+  async #read(asked: Question): Promise<object> {
+    const { type } = JSON.parse(asked.query) as api.Query;
+    const at = { term: this.term, stamp: this.signedStamp };
+    const answer = type === "listings" ? await this.#route("/v1/listings", "") : { at, value: {} };
+    return signedRead(this.service.reader, this.tamper(asked), answer!);
+  }
+
+  async #evidence({ nonce }: Question): Promise<object> {
+    const { voters, listed, mandates } = this.service;
+    const asked: Question = { query: '{"type":"ledger"}', consistency: "committed", nonce };
+    const answers = voters.map((it) => signedRead(it, asked, { value: { replicas: listed } }));
+    return { answers: await Promise.all(answers), mandates };
   }
 
   async #route(path: string, body: string): Promise<object | null> {
     if (path === "/v1/deployment") return this.file(DEPLOYMENT);
+    if (path.endsWith("/read")) return this.#read(JSON.parse(body) as Question);
+    if (path.endsWith("/replicas")) return this.#evidence(JSON.parse(body) as Question);
     const at = { term: this.term };
     if (path === "/v1/listings") {
       this.listingsRead++;
@@ -178,6 +241,19 @@ export class StandIn {
 
 async function signed(by: string, bytes: Bytes): Promise<{ replica: string; signature: string }> {
   const signer = by === "replica" ? REPLICA : STRANGER;
-  const signature = toHex(await crypto.subtle.sign("Ed25519", signer.handle, bytes));
+  const signature = await signatureOf(signer, bytes);
   return { replica: (by === "stranger" ? STRANGER : REPLICA).publicKey, signature };
+}
+
+async function signedRead(
+  by: SecretKey,
+  asked: Question,
+  answer: object,
+): Promise<api.SignedAnswer> {
+  const unsigned = { text: JSON.stringify(answer), path: [], replica: by.publicKey, signature: "" };
+  return { ...unsigned, signature: await signatureOf(by, await readBytes(VENUE, asked, unsigned)) };
+}
+
+export async function signatureOf(key: SecretKey, bytes: Bytes): Promise<string> {
+  return toHex(await crypto.subtle.sign("Ed25519", key.handle, bytes));
 }

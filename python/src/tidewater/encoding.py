@@ -281,10 +281,17 @@ _later = {
 
 
 def founding_bytes(deployment: Json) -> bytes:
-    """A file's fingerprint is the SHA-256 of this, its later markets and its later assets."""
+    """A file's fingerprint hashes this, its later markets, its later assets and its terms."""
     added = map(_key_set, deployment.get("added_links", []))
     return b"".join([b"tidewater/deployment/1\0", _founding(deployment), *added])
 
 
 def later_name_bytes(kind: str, name: Json) -> bytes:
     return _text(kind) + _later[kind](name)
+
+
+def later_terms_bytes(deployment: Json) -> bytes:
+    """The founding terms that files of earlier releases lack."""
+    terms = {"founding_version": _u16, "overtime": _span}
+    given = (name for name in terms if deployment.get(name) is not None)
+    return b"".join(_text(name) + terms[name](deployment[name]) for name in given)

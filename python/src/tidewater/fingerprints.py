@@ -8,7 +8,7 @@ import hashlib
 from collections.abc import Iterator
 from itertools import islice
 
-from .encoding import founding_bytes, later_name_bytes
+from .encoding import founding_bytes, later_name_bytes, later_terms_bytes
 from .values import Json
 
 TRIES_MAX = 1 << 18
@@ -50,6 +50,7 @@ def _earlier_files(copy: Json) -> Iterator[tuple[str, tuple[int, int, int]]]:
         [b"", *(later_name_bytes(kind, it) for it in copy.get("later", {}).get(kind, []))]
         for kind in ("market", "asset")
     )
+    terms = later_terms_bytes(copy)
     for added in range(len(copy.get("added_links", [])) + 1):
         with_markets = hashlib.sha256(founding_bytes(_with_added(copy, added)))
         for market_count, market in enumerate(markets):
@@ -57,4 +58,5 @@ def _earlier_files(copy: Json) -> Iterator[tuple[str, tuple[int, int, int]]]:
             with_assets = with_markets.copy()
             for asset_count, asset in enumerate(assets):
                 with_assets.update(asset)
-                yield with_assets.hexdigest(), (added, market_count, asset_count)
+                (whole := with_assets.copy()).update(terms)
+                yield whole.hexdigest(), (added, market_count, asset_count)
