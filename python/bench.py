@@ -13,7 +13,9 @@ from contextlib import aclosing
 from tidewater import AsyncClient, SecretKey, Update, orders
 
 
-async def measure(name: str, calls: int, at_once: int, call: Callable[[], Awaitable[None]]) -> None:
+async def measure(
+    name: str, calls: int, at_once: int, call: Callable[[], Awaitable[object]]
+) -> None:
     times: list[float] = []
 
     async def caller() -> None:

@@ -10,8 +10,9 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import signer
+import tidewater
 from signer import ID
-from tidewater import SecretKey, reads
+from tidewater import SecretKey
 
 KEY, BOB = SecretKey(bytes(32)), SecretKey(b"\xb0" * 32).public
 ACCOUNT = f"/v1/accounts/{KEY.public}"
@@ -81,7 +82,7 @@ class Gateway(BaseHTTPRequestHandler):
                 return self.reply(self.server.evidence(int(ledger), body))
             case ["ledgers", ledger, "read"]:
                 query = json.loads(body["query"])
-                route = reads._ROUTES.get(query["type"], "/v1/ledgers/{ledger}/{type}")
+                route = tidewater.reads._ROUTES.get(query["type"], "/v1/ledgers/{ledger}/{type}")
                 path = route.format(ledger=ledger, **query)
                 sign = partial(self.server.sign_read, int(ledger), body)
         answer = self.answer_to(path)

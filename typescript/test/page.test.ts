@@ -572,6 +572,17 @@ test("it trades from the trader's own host, and settles an unknown outcome once"
   await see(page, "0.1 is open");
   assert.equal((await client.account()).orders.length, 1);
 
+  // A gateway that changes what a replica has signed is shown as no answer.
+  await page.route(/\/read$/, async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace(/(equity\\":\\")[^\\]*/, "$1777777");
+    await route.fulfill({ response, body });
+  });
+  await see(panel(page, "Margin"), "no replica signed");
+  assert.equal(await page.getByText("777,777").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await eventually(async () => !(await page.getByText("Not current").count()));
+
   gateway.process.kill("SIGKILL");
   await see(page.getByRole("status"), "reconnecting");
   for (const name of ["Book", "Margin", "Liens"]) await see(panel(page, name), "Not current");
