@@ -43,6 +43,7 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(holdings))
         .routes(routes!(supply))
         .routes(routes!(minimum_balance))
+        .routes(routes!(overtime))
         .routes(routes!(handovers))
         .routes(routes!(last_repair))
 }
@@ -279,6 +280,14 @@ async fn minimum_balance(
     Path((_, asset)): Path<(String, AssetId)>,
 ) -> Rendered {
     reader.ask(ledger, Query::MinimumBalance { asset }).await
+}
+
+/// Which of a collateral ledger's liens end later than they expire, and by how many heights
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/overtime",
+    params(("ledger" = String, Path, description = "Its id or its name"), Freshness),
+    responses((status = OK, body = Read<Overtime>)))]
+async fn overtime(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
+    reader.ask(ledger, Query::Overtime { ledger }).await
 }
 
 /// The signed checkpoints that handed a ledger's keys over, oldest first

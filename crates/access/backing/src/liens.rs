@@ -23,6 +23,8 @@ struct Lien {
     owner: Key,
     asset: AssetId,
     expiry: Height,
+    /// It is live below this height at least.
+    end: Height,
     /// What no drop, seizure or claim has taken so far.
     left: i128,
 }
@@ -50,10 +52,9 @@ impl Liens {
         }
         liens.by_serial.reserve(records.len());
         for record in records {
-            let wire::Lien { owner, asset, expiry, remaining, .. } = record.lien(before.ledger)?;
-            liens
-                .by_serial
-                .insert(record.id, Lien { owner, asset, expiry, left: remaining.wide() });
+            let lien @ wire::Lien { owner, asset, expiry, .. } = record.lien(before.ledger)?;
+            let (end, left) = (lien.ends_at(), lien.remaining.wide());
+            liens.by_serial.insert(record.id, Lien { owner, asset, expiry, end, left });
         }
         in_flight.each_inbound(|message, sign| {
             if bears_on(selection, &message) {
@@ -67,11 +68,12 @@ impl Liens {
     fn add_inbound(&mut self, ledger: LedgerId, message: Message, sign: i128) {
         match message {
             Message::Locked { lien, owner, asset, added, expiry } if lien.ledger == ledger => {
-                let new = Lien { owner, asset, expiry, left: 0 };
+                let new = Lien { owner, asset, expiry, end: expiry, left: 0 };
                 let lien = self.by_serial.entry(lien.serial).or_insert(new);
                 if (lien.owner, lien.asset) == (owner, asset) {
                     (lien.left, lien.expiry) =
                         (lien.left + sign * added.wide(), lien.expiry.max(expiry));
+                    lien.end = lien.end.max(expiry);
                     self.assets.entry(asset).or_default().locked += sign.max(0) * added.wide();
                 }
             }
@@ -117,7 +119,7 @@ impl Liens {
             }
             Some((executed, 0)) => executed && lien.is_some(),
             Some(_) => false,
-            None => lien.is_some_and(|it| it.expiry > self.height),
+            None => lien.is_some_and(|it| it.end > self.height),
         }
     }
 
@@ -125,7 +127,7 @@ impl Liens {
     pub fn take(&mut self, owner: &Key, claim: &records::Claim) -> (i128, Height) {
         let lien = self.by_serial.get_mut(&claim.lien.serial);
         let lien = lien.filter(|it| (it.owner, it.asset) == (*owner, claim.asset));
-        let Some(lien) = lien.filter(|it| it.expiry > self.height) else { return (0, Height(0)) };
+        let Some(lien) = lien.filter(|it| it.end > self.height) else { return (0, Height(0)) };
         let taken = lien.left.clamp(0, claim.amount.wide());
         lien.left -= taken;
         (taken, lien.expiry)

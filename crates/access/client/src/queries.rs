@@ -86,6 +86,8 @@ impl Ledger {
         unacknowledged(peer: LedgerId, owner: Key): Unacknowledged -> Unacknowledged(Vec<Queued>);
         /// Either ledger: a page of `parent`'s sub-accounts that hold or owe anything here.
         sub_accounts(parent: Key, after: Option<Key>): SubAccounts -> SubAccounts(Vec<Key>);
+        /// From version 6: the overtime that a collateral `ledger` gives, or that the venue counts on there.
+        overtime(ledger: LedgerId): Overtime -> Overtime(Overtime);
         /// Collateral ledger: one owner's balances and live liens.
         holdings(owner: Key): Holdings -> Holdings(Holdings);
         /// Collateral ledger: where each asset's supply is.

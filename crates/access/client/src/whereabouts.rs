@@ -46,13 +46,17 @@ pub struct LienWhereabouts {
     pub id: LienId,
     pub asset: AssetId,
     pub expiry: Height,
-    /// Its own ledger's record, until it expires or is emptied.
+    /// When it returns by itself. If its own ledger is silent, this is as far as the venue knows.
+    pub end: Height,
+    /// Its own ledger's record, until it ends or is emptied.
     pub lien: Option<Lien>,
     /// The venue's, from when the lock is proven there.
     pub claim: Option<Claim>,
     pub link_fresh: Option<bool>,
     /// The least time before it expires.
     pub time_left: Option<Span>,
+    /// The least time before it ends.
+    pub time_to_end: Option<Span>,
     /// How long it will go on backing new risk, by the expiry that has been proven to the venue.
     pub renew_within: Option<Span>,
     pub in_flight: Option<InFlight>,
@@ -167,8 +171,14 @@ pub async fn whereabouts_on(
         let locks = unapplied(locks, link);
         let is_between_halves =
             link.zip(lane_epoch).is_some_and(|(it, home)| it.lane_epoch != home);
+        let mut claims = at_venue.iter().flat_map(|it| &it.claims);
+        let mut overtime = None;
+        if holdings.is_none() && claims.any(|it| it.lien.ledger == reading.ledger) {
+            overtime = read(venue, within, venue.overtime(reading.ledger)).await.1;
+        }
         let sides = Sides {
             ledger: reading.ledger,
+            overtime: overtime.unwrap_or_default(),
             protocol: client.deployment().protocol,
             height: reading.at.map(|at| at.height),
             holdings: holdings.as_ref(),
@@ -259,6 +269,8 @@ fn unapplied(sent: Option<Vec<Queued>>, receiver: Option<&LinkView>) -> Option<V
 struct Sides<'a> {
     ledger: LedgerId,
     protocol: Protocol,
+    /// What the venue counts on, if the ledger itself is silent.
+    overtime: Overtime,
     height: Option<Height>,
     holdings: Option<&'a Holdings>,
     bound: Option<Bound>,
@@ -308,6 +320,7 @@ impl Sides<'_> {
         let claimed = claim.map(|claim| (claim.lien, claim.asset, claim.expiry));
         let (id, asset, expiry) =
             lien.map(|lien| (lien.id, lien.asset, lien.expiry)).or(claimed)?;
+        let end = lien.map_or(self.overtime.end(expiry), |lien| lien.ends_at());
         let upper = self.bound.and_then(|bound| bound.upper);
         let proven_expiry = claim.map_or(expiry, |claim| claim.expiry);
         let backing_ends = Height(proven_expiry.0.saturating_sub(self.protocol.backing_window()));
@@ -327,10 +340,12 @@ impl Sides<'_> {
             id,
             asset,
             expiry,
+            end,
             lien,
             claim,
             link_fresh: self.bound.map(|bound| bound.fresh),
             time_left: self.height.or(upper).map(|now| self.seconds_between(now, expiry)),
+            time_to_end: self.height.or(upper).map(|now| self.seconds_between(now, end)),
             renew_within,
             in_flight: self
                 .holdings
@@ -380,6 +395,7 @@ mod tests {
             owner: Key::FUND,
             asset,
             expiry: Height(73_000),
+            end: Some(Height(109_000)),
             locked: whole,
             remaining: whole,
             seized: none,
@@ -411,6 +427,7 @@ mod tests {
             is_frozen,
             ledger: ID.ledger,
             protocol: Protocol::default(),
+            overtime: Overtime { from: Height(1), heights: 36_000 },
             height: home.then_some(Height(1_000)),
             holdings: home.then_some(&holdings),
             bound: venue.then_some(Bound {
@@ -430,6 +447,7 @@ mod tests {
         let expected = InFlight { seizing, locking, releasing, extension: true };
         assert_eq!(lien.in_flight, Some(expected));
         assert_eq!(lien.time_left, Some(Span::hours(2)));
+        assert_eq!(lien.time_to_end, Some(Span::hours(3)));
     }
 
     #[test]
@@ -449,6 +467,7 @@ mod tests {
         let without_home = seen_by(false, true);
         assert_eq!((without_home.lien, without_home.in_flight), (None, None));
         assert_eq!(without_home.time_left, Some(Span::seconds(3_599)));
+        assert_eq!(without_home.time_to_end, Some(Span::seconds(7_199)));
 
         let without_venue = seen_by(true, false);
         assert_eq!((without_venue.claim, without_venue.in_flight), (None, None));

@@ -16,6 +16,8 @@ pub struct Plan {
     pub collateral_ledgers: u16,
     pub markets: Vec<Market>,
     pub protocol: Protocol,
+    /// See [`Deployment::overtime`].
+    pub overtime: Option<Span>,
     /// The venue's rules. Their `reporters` are replaced by new keys.
     pub terms: VenueTerms,
     pub reporters: usize,
@@ -30,6 +32,7 @@ impl Default for Plan {
             collateral_ledgers: 3,
             markets: (0..).zip(["BTC", "ETH", "SOL"]).map(market).collect(),
             protocol: Protocol::default(),
+            overtime: None,
             terms: VenueTerms::default(),
             reporters: 3,
             drill: false,
@@ -56,6 +59,7 @@ impl Plan {
         let mut deployment = Deployment {
             id: DeploymentId(random.bytes()),
             drill: self.drill,
+            overtime: self.overtime,
             protocol: self.protocol,
             venue: self.terms.clone(),
             ledgers: vec![],

@@ -81,7 +81,7 @@ fn mismatch(id: LienId, claims: &Claims, liens: &Liens) -> Option<Mismatch> {
             Some(Mismatch::Unclaimed { lien, claimed: claim.amount })
         }
         Some(lien) if claim.amount == lien.remaining && claim.expiry <= lien.expiry => None,
-        // The venue keeps a claim, for no credit, until it has proof that the lien expired.
+        // The venue keeps a claim, for no credit, until it has proof that the lien ended.
         None if claim.expiry <= liens.height && claim.credit == Usd::ZERO => None,
         lien => {
             let locked = lien.map_or(Amount::ZERO, |lien| lien.remaining);
@@ -177,8 +177,17 @@ mod tests {
         let (owner, asset, expiry) = (Key::FUND, AssetId(0), Height(90));
         let (amount, none) = (Amount::whole(100), Amount::ZERO);
         let (locked, remaining, seized, dropped) = (amount, amount, none, none);
-        let mut lien =
-            Some(Lien { id: ID, owner, asset, expiry, locked, remaining, seized, dropped });
+        let mut lien = Some(Lien {
+            id: ID,
+            owner,
+            asset,
+            expiry,
+            end: None,
+            locked,
+            remaining,
+            seized,
+            dropped,
+        });
         let (stage, credit) = (Stage::Backing, Usd::whole(98));
         let mut claim = Some(Claim { lien: ID, asset, amount, expiry, stage, credit });
         spoil(&mut lien, &mut claim);

@@ -21,6 +21,9 @@ pub struct Charter {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct VenueCharter {
+    /// See [`Deployment::overtime`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overtime: Option<Span>,
     pub protocol: Protocol,
     pub terms: VenueTerms,
     #[serde(rename = "market", default)]
@@ -93,6 +96,7 @@ impl Charter {
         let terms = |it: &Asset| Asset { id: AssetId(0), ledger: id, ..it.clone() };
         require(listed.map(terms).eq(self.assets.iter().map(terms)), "assets")?;
         let venue = (id == LedgerId::VENUE).then(|| VenueCharter {
+            overtime: deployment.overtime,
             protocol: deployment.protocol,
             terms: deployment.venue.clone(),
             markets: deployment.markets.clone(),
@@ -132,6 +136,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
     let mut deployment = Deployment {
         id,
         drill: false,
+        overtime: venue.overtime,
         protocol: venue.protocol,
         venue: venue.terms,
         markets: venue.markets,

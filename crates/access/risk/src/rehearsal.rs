@@ -49,6 +49,7 @@ struct Home {
     dark_until: Option<Span>,
     /// The seizures that it has yet to answer, with their liens' expiries.
     seizures: Vec<(SeizureId, Height)>,
+    overtime: Overtime,
 }
 
 const FOR_GOOD: Option<Span> = Some(Span(u64::MAX));
@@ -100,6 +101,13 @@ impl<'a> Rehearsal<'a> {
             let seizing = copy.seizing.iter().filter(|(ledger, _)| *ledger == link.ledger);
             Home {
                 link: *link,
+                overtime: match copy
+                    .venue
+                    .query(Context::default(), &Query::Overtime { ledger: link.ledger })
+                {
+                    Ok(View::Overtime(overtime)) => overtime,
+                    _ => Overtime::default(),
+                },
                 dark_until: if link.bound.fresh { darkness[link.ledger.index()] } else { FOR_GOOD },
                 seizures: seizing
                     .map(|&(ledger, seizure)| (seizure, expiry(ledger, seizure)))
@@ -276,7 +284,10 @@ impl Home {
         }
         let height = seen.plus(heights);
         inbox.extend(self.seizures.drain(..).map(|(seizure, expiry)| {
-            (ledger, Message::SeizureResult { seizure, executed: height < expiry })
+            (
+                ledger,
+                Message::SeizureResult { seizure, executed: height < self.overtime.end(expiry) },
+            )
         }));
         Peer { bound: Bound { proven: height, upper, fresh: true }, seen: height, ..self.link }
     }

@@ -313,7 +313,7 @@ impl Lanes {
         out: &mut Findings,
     ) {
         use Message::{
-            CountPayouts, CountSeizures, LowerMinimum, MoveAnswered, ReleaseRefused, Runs,
+            CountPayouts, CountSeizures, LowerMinimum, MoveAnswered, Overtime, ReleaseRefused, Runs,
         };
         let moves_money = |message: &Message| {
             !matches!(
@@ -323,6 +323,7 @@ impl Lanes {
                     | LowerMinimum { .. }
                     | CountSeizures
                     | CountPayouts
+                    | Overtime { .. }
                     | Runs { .. }
             )
         };

@@ -77,6 +77,22 @@ impl Money {
         self.venue.read_repaired_accounts(bytes)
     }
 
+    /// What the venue counts on, and what each collateral ledger gives.
+    pub fn overtimes(&self) -> impl BorshSerialize {
+        (self.venue.overtimes(), Vec::from_iter(self.collateral.iter().map(|it| it.overtime)))
+    }
+
+    pub fn read_overtimes(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        self.venue.read_overtimes(bytes)?;
+        let given = Vec::<Option<Overtime>>::deserialize(bytes)?;
+        self.collateral.iter_mut().zip(given).for_each(|(ledger, it)| ledger.overtime = it);
+        Ok(())
+    }
+
+    pub fn set_overtime_term(&mut self, term: Span) {
+        self.collateral.iter_mut().for_each(|it| it.overtime_term = term);
+    }
+
     pub fn all_preferences(&self) -> Vec<(Key, Preferences)> {
         self.venue.all_preferences()
     }
@@ -195,12 +211,13 @@ impl Money {
             }
         }
         ledger.stand_at(out);
-        for (id, owner, remaining) in ledger.live_liens() {
+        for &Lien { id, owner, remaining, expiry, .. } in ledger.live_liens() {
             let (claim, moving) =
                 (self.venue.claimed(owner, id), for_liens.remove(&id).unwrap_or(ZERO));
             require!(
                 out,
-                remaining == claim + moving,
+                // A venue that did not yet know of the overtime has written its claim off.
+                wide(remaining) == claim + moving || expiry <= ledger.height() && claim == ZERO,
                 NotConserved,
                 "lien {id} holds {remaining}, against a claim of {claim} and {moving} in flight"
             );

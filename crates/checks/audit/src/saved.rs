@@ -9,7 +9,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::BorshDeserialize;
-use wire::{Deployment, encode};
+use wire::{Deployment, Span, encode};
 
 use crate::auditor::Model;
 use crate::{Auditor, Observation, Reading};
@@ -64,7 +64,9 @@ impl<W: Write> Writer<W> {
         file.write_all(magic)?;
         file.write_all(&VERSION.to_le_bytes())?;
         let mut writer = Self(file);
-        writer.frame(&encode(&(deployment, &deployment.added_links)))?;
+        let mut first = encode(&(deployment, &deployment.added_links));
+        first.extend(deployment.overtime.iter().flat_map(encode));
+        writer.frame(&first)?;
         Ok(writer)
     }
 
@@ -131,7 +133,11 @@ impl<R: Read> Reader<R> {
         reader.offset = (MAGIC.len() + size_of_val(&VERSION)) as u64;
         let deployment = match reader.version {
             1 => reader.frame()?,
-            _ => reader.frame()?.map(|(rest, added_links)| Deployment { added_links, ..rest }),
+            _ => reader.frame_as(|bytes| {
+                let (rest, added_links) = BorshDeserialize::deserialize(bytes)?;
+                let overtime = (!bytes.is_empty()).then(|| Span::deserialize(bytes)).transpose()?;
+                Ok(Deployment { added_links, overtime, ..rest })
+            })?,
         };
         let deployment = deployment.ok_or_else(|| reader.damaged("it has no deployment"))?;
         deployment.check().map_err(|refusal| reader.damaged(refusal))?;

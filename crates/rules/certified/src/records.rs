@@ -75,6 +75,9 @@ impl Draft {
         self.begin(Owner::Key(lien.owner), lien.id.serial);
         self.write([lien.asset.0.into(), lien.expiry.0.into()]);
         self.write([lien.locked, lien.remaining, lien.seized, lien.dropped].map(Amount::wide));
+        if let Some(end) = lien.end {
+            self.write([end.0.into()]);
+        }
     }
 }
 
@@ -114,7 +117,7 @@ impl<'a> Record<'a> {
         Ok(wire::Balance { asset, free: Amount(Numbers(self.numbers).read()?) })
     }
 
-    /// A lien of `ledger`, which may have expired and not been returned yet.
+    /// A lien of `ledger`, which may have ended and not been returned yet.
     pub fn lien(&self, ledger: LedgerId) -> Result<Lien, Fault> {
         let mut numbers = Numbers(self.numbers);
         Ok(Lien {
@@ -126,6 +129,7 @@ impl<'a> Record<'a> {
             remaining: Amount(numbers.read()?),
             seized: Amount(numbers.read()?),
             dropped: Amount(numbers.read()?),
+            end: (!numbers.0.is_empty()).then(|| numbers.read().map(Height)).transpose()?,
         })
     }
 }

@@ -7,6 +7,7 @@ use wire::{
     Span, Usd, Version,
 };
 
+use crate::overtime::venue_knows_overtime;
 use crate::sub_accounts::Destination;
 use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
 
@@ -209,7 +210,7 @@ impl Collateral {
         self.funds.lock(context, owner, asset, amount)?;
         let [locked, remaining, seized, dropped] = [Amount::ZERO; 4];
         let id = self.liens.next_id(self.id);
-        let lien = Lien { id, owner, asset, expiry, locked, remaining, seized, dropped };
+        let lien = Lien { id, owner, asset, expiry, end: None, locked, remaining, seized, dropped };
         Ok(self.add_to(context, lien, amount, LienChange::Locked))
     }
 
@@ -250,6 +251,10 @@ impl Collateral {
         added: Amount,
         expiry: Height,
     ) -> Result<(), Refusal> {
+        // A venue that has written its claim off would never claim the renewed lien.
+        if lien.expiry <= context.block.height && !venue_knows_overtime(context) {
+            return Err(Refusal::LinkStale { ledger: LedgerId::VENUE });
+        }
         match context.version != Version::V1 && self.is_backlogged(context) {
             true => self.backlog.admit(lien, added, expiry, context.block.height),
             false => Ok(()),
@@ -264,6 +269,7 @@ impl Collateral {
         added: Amount,
         change: LienChange,
     ) -> Done {
+        lien = lien.expiring(lien.expiry, self.endings.overtime().unwrap_or_default());
         lien.locked += added;
         lien.remaining += added;
         self.liens.put(lien);

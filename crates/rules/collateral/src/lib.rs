@@ -1,9 +1,9 @@
 //! The collateral ledger: balances, liens, expiry and the venue's pool.
 //!
 //! Locked collateral leaves a lien in only three ways: a proven `Drop` returns it, a proven `Seize`
-//! moves it to the pool, or the lien expires and what remains returns (P3). A lien is dead from
-//! the height of its expiry, even if its funds return a few blocks later, so a seizure is either in
-//! time or late (P4). This crate knows nothing of clocks, I/O or markets.
+//! moves it to the pool, or the lien ends and what remains returns (P3). It ends a fixed overtime after
+//! its expiry, and is dead from that height, even if its funds return a few blocks later. So a seizure
+//! is either in time or late (P4). This crate knows nothing of clocks, I/O or markets.
 
 mod backlog;
 mod commands;
@@ -12,6 +12,7 @@ mod holders;
 mod keepers;
 mod liens;
 mod messages;
+mod overtime;
 mod records;
 mod statement;
 mod sub_accounts;
@@ -33,6 +34,7 @@ use crate::funds::Funds;
 pub use crate::holders::{COMMANDS_PER_MINIMUM, SMALL_HOLDERS_MAX};
 use crate::keepers::Keepers;
 use crate::liens::Liens;
+use crate::overtime::Endings;
 use crate::statement::Totals;
 pub use crate::sub_accounts::MOVES_MAX;
 use crate::sub_accounts::Moves;
@@ -51,15 +53,15 @@ pub struct Collateral {
     keepers: Keepers,
     totals: Totals,
     backlog: Backlog,
-    /// Whether the last block left expired liens to return.
-    is_behind: bool,
+    endings: Endings,
 }
 
 impl Rules for Collateral {
     fn found(deployment: &Deployment, id: LedgerId) -> Self {
         let mut funds = Funds::default();
         deployment.assets.iter().filter(|it| it.ledger == id).for_each(|asset| funds.list(asset));
-        Self::new(id, deployment.protocol, funds, Liens::default())
+        let endings = Endings::founding(deployment);
+        Self { endings, ..Self::new(id, deployment.protocol, funds, Liens::default()) }
     }
 
     fn load_v1(reader: &mut impl io::Read) -> io::Result<Self> {
@@ -79,7 +81,8 @@ impl Rules for Collateral {
             self.liens.skip_lost_serials(context.block.stamp);
         }
         self.totals.top_ups.begin_block(context);
-        self.return_expired(context);
+        self.begin_overtime(context);
+        self.return_ended(context);
         if !self.is_backlogged(context) {
             self.backlog.clear();
         }
@@ -88,6 +91,7 @@ impl Rules for Collateral {
             self.totals.moves = Moves::default();
             self.send_statement(context);
         }
+        self.announce_overtime(context);
         for messages in inbox.chunks(WARM_BATCH) {
             self.warm_messages(messages);
             messages.iter().for_each(|(_, message)| self.receive(context, message));
@@ -124,6 +128,11 @@ impl Rules for Collateral {
                 .funds
                 .supply(asset)
                 .map(|_| View::MinimumBalance(self.funds.holders.minimum(asset))),
+            &Query::Overtime { ledger } if ledger == self.id => {
+                let (needed, active) = (Version::V6.number(), context.version.number());
+                let overtime = self.endings.overtime();
+                overtime.map(View::Overtime).ok_or(Refusal::NotActivated { needed, active })
+            }
             Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
             _ => Err(Refusal::WrongLedger),
         }
@@ -167,28 +176,28 @@ impl Rules for Collateral {
     }
 
     fn has_work(&self) -> bool {
-        self.is_behind
+        self.endings.is_behind
     }
 }
 
 impl Collateral {
     fn new(id: LedgerId, protocol: Protocol, funds: Funds, liens: Liens) -> Self {
-        let (keepers, totals, backlog) = Default::default();
-        Self { id, protocol, funds, liens, keepers, totals, backlog, is_behind: false }
+        let (keepers, totals, backlog, endings) = Default::default();
+        Self { id, protocol, funds, liens, keepers, totals, backlog, endings }
     }
 
-    /// Returns the funds of as many expired liens as the block allows, earliest first.
-    fn return_expired(&mut self, context: &mut Context) {
+    /// Returns the funds of as many ended liens as the block allows, earliest first.
+    fn return_ended(&mut self, context: &mut Context) {
         let most = match context.version {
             Version::V1 => u32::MAX,
             _ => context.allowance.max(1),
         };
         for _ in 0..most {
-            let Some(lien) = self.liens.first_expired(context.block.height) else { break };
+            let Some(lien) = self.liens.first_ended(context.block.height) else { break };
             self.take_from(context, lien, lien.remaining, LienChange::Expired);
             context.work.background += 1;
         }
-        self.is_behind = self.liens.first_expired(context.block.height).is_some();
+        self.endings.is_behind = self.liens.first_ended(context.block.height).is_some();
     }
 
     /// Whether the link to the venue is full. Version 1 did not count the block's own messages.

@@ -1,4 +1,4 @@
-//! The liens, found by id, by owner or by expiry. One that has expired stays until its funds return.
+//! The liens, found by id, by owner or by end. One that has ended stays until its funds return.
 
 use std::io;
 use std::ops::Bound;
@@ -17,7 +17,7 @@ pub(crate) struct Liens {
     #[borsh(skip)]
     by_owner: Unordered<Key, Vec<u64>>,
     #[borsh(skip)]
-    by_expiry: OrdSet<(Height, u64)>,
+    by_end: OrdSet<(Height, u64)>,
 }
 
 impl Liens {
@@ -45,7 +45,7 @@ impl Liens {
 
     /// The lien, if it is live at `height`.
     pub fn get(&self, id: LienId, height: Height) -> Option<Lien> {
-        self.by_serial.get(&id.serial).filter(|it| it.id == id && height < it.expiry).copied()
+        self.by_serial.get(&id.serial).filter(|it| it.id == id && height < it.ends_at()).copied()
     }
 
     pub fn warm(&self, ids: impl Iterator<Item = LienId> + Clone) {
@@ -96,10 +96,10 @@ impl Liens {
         let (mut by_owner, mut dates) = (Unordered::<_, Vec<_>>::default(), vec![]);
         for lien in self.iter() {
             by_owner.get_or_default(lien.owner).push(lien.id.serial);
-            dates.push((lien.expiry, lien.id.serial));
+            dates.push((lien.ends_at(), lien.id.serial));
         }
         dates.sort_unstable();
-        (self.by_owner, self.by_expiry) = (by_owner, dates.into_iter().collect());
+        (self.by_owner, self.by_end) = (by_owner, dates.into_iter().collect());
         Ok(())
     }
 
@@ -112,10 +112,14 @@ impl Liens {
         self.serials_of(owner).len()
     }
 
-    /// A lien that is no longer live at `height`, earliest expiry first.
-    pub fn first_expired(&self, height: Height) -> Option<Lien> {
-        let (expiry, serial) = self.by_expiry.get_min()?;
-        (*expiry <= height).then(|| self.by_serial.get(serial).copied())?
+    /// A lien that is no longer live at `height`, earliest end first.
+    pub fn first_ended(&self, height: Height) -> Option<Lien> {
+        let (end, serial) = self.by_end.get_min()?;
+        (*end <= height).then(|| self.by_serial.get(serial).copied())?
+    }
+
+    pub fn last_end(&self) -> Height {
+        self.by_end.get_max().map_or(Height(0), |(end, _)| *end)
     }
 
     /// Stores a new or changed lien. One with nothing remaining is gone for good.
@@ -123,10 +127,10 @@ impl Liens {
         let (serial, live) = (lien.id.serial, lien.remaining > Amount::ZERO);
         let old =
             if live { self.by_serial.insert(serial, lien) } else { self.by_serial.remove(&serial) };
-        let (old_expiry, expiry) = (old.map(|old| old.expiry), live.then_some(lien.expiry));
-        if old_expiry != expiry {
-            old_expiry.map(|height| self.by_expiry.remove(&(height, serial)));
-            expiry.map(|height| self.by_expiry.insert((height, serial)));
+        let (old_end, end) = (old.map(|old| old.ends_at()), live.then_some(lien.ends_at()));
+        if old_end != end {
+            old_end.map(|height| self.by_end.remove(&(height, serial)));
+            end.map(|height| self.by_end.insert((height, serial)));
         }
         if live && old.is_none() {
             // Serials only rise.

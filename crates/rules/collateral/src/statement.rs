@@ -71,7 +71,7 @@ impl Collateral {
     pub(crate) fn send_statement(&mut self, context: &mut Context) {
         self.totals.skips_payouts = false;
         let (height, version) = (context.block.height, context.version);
-        let liens = self.liens.iter().filter(|lien| lien.expiry > height).flat_map(|lien| {
+        let liens = self.liens.iter().filter(|lien| lien.ends_at() > height).flat_map(|lien| {
             let Lien { id, owner, asset, remaining, expiry, .. } = *lien;
             let stated = Message::StatedLien { lien: id, owner, asset, remaining, expiry };
             [stated].into_iter().chain(self.totals.top_ups.of(lien, version))
@@ -79,7 +79,13 @@ impl Collateral {
         let totals = self.totals.by_owner.iter().map(|totals| Message::StatedTotals { totals });
         let supplies = self.funds.supplies();
         let pools = supplies.map(|it| Message::StatedPool { asset: it.asset.id, amount: it.pool });
-        let statement = liens.chain(totals).chain(pools).chain([Message::StatementEnd { height }]);
+        let overtime = self.endings.overtime().filter(|it| it.heights > 0);
+        let overtime = overtime.map(|overtime| Message::Overtime { overtime });
+        let statement = liens
+            .chain(totals)
+            .chain(pools)
+            .chain(overtime)
+            .chain([Message::StatementEnd { height }]);
         statement.for_each(|message| context.send(LedgerId::VENUE, message));
         self.totals.top_ups.end_statement(context);
     }

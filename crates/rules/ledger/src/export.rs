@@ -29,14 +29,19 @@ fn queries<R: Rules>(ledger: &Ledger<R>) -> Box<dyn Iterator<Item = Query> + Sen
     let holders = holders.into_iter();
     let peers: Vec<_> = ledger.links().iter().map(|link| link.peer()).collect();
     let totals = peers.clone().into_iter().map(|peer| Query::Totals { peer, after: None });
+    // Earlier versions of the rules refuse these queries, and their audits could not read them.
+    let is_answered = |query: &Query| ledger.query(query).is_ok();
+    let homes = peers.iter().copied().chain([ledger.gate().ledger]);
+    let overtimes =
+        Vec::from_iter(homes.map(|ledger| Query::Overtime { ledger }).filter(is_answered));
     if ledger.gate().ledger == LedgerId::VENUE {
         let statements = peers.into_iter().map(|ledger| Query::Statement { ledger, skip: 0 });
         let accounts = holders.map(|account| Query::Account { account });
-        // Earlier versions of the rules refuse this query, and their audits could not read it.
-        let held = Some(Query::HeldSeizures { after: None }).filter(|it| ledger.query(it).is_ok());
+        let held = Some(Query::HeldSeizures { after: None }).filter(is_answered);
         Box::new(
             [Query::Ledger, Query::Listings, Query::Risk]
                 .into_iter()
+                .chain(overtimes)
                 .chain(totals)
                 .chain(statements)
                 .chain(accounts)
@@ -44,7 +49,13 @@ fn queries<R: Rules>(ledger: &Ledger<R>) -> Box<dyn Iterator<Item = Query> + Sen
         )
     } else {
         let holdings = holders.map(|owner| Query::Holdings { owner });
-        Box::new([Query::Ledger, Query::Supply].into_iter().chain(totals).chain(holdings))
+        Box::new(
+            [Query::Ledger, Query::Supply]
+                .into_iter()
+                .chain(overtimes)
+                .chain(totals)
+                .chain(holdings),
+        )
     }
 }
 

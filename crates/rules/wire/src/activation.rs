@@ -164,6 +164,7 @@ impl Message {
             | Self::SeizuresExecuted { .. }
             | Self::MoveRequested { .. }
             | Self::MoveAnswered { .. } => Version::V4,
+            Self::Overtime { .. } => Version::V6,
             Self::Locked { .. }
             | Self::ReleaseAsked { .. }
             | Self::SeizureResult { .. }
@@ -186,6 +187,6 @@ impl Message {
     /// Whether a peer may skip it without harm. Any other message goes only to a peer that has proved
     /// that it can read it.
     pub fn may_be_skipped(&self) -> bool {
-        matches!(self, Self::Runs { .. } | Self::StatedTopUps { .. })
+        matches!(self, Self::Runs { .. } | Self::StatedTopUps { .. } | Self::Overtime { .. })
     }
 }

@@ -18,6 +18,10 @@ pub struct Deployment {
     /// Whether this deployment was founded for a drill. Only then do its processes take faults.
     #[serde(default)]
     pub drill: bool,
+    /// How long after its expiry a lien ends, if not [`OVERTIME_USUAL`]. It is fixed at founding.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub overtime: Option<Span>,
     #[serde(default)]
     pub protocol: Protocol,
     pub venue: VenueTerms,
@@ -153,6 +157,11 @@ impl Deployment {
         self.ledgers.iter().flat_map(|it| &it.replicas).any(|it| it.peer_address == Self::NOWHERE)
     }
 
+    /// How long after its expiry a lien ends, once its ledger runs version 6.
+    pub fn overtime(&self) -> Span {
+        self.overtime.unwrap_or(OVERTIME_USUAL)
+    }
+
     /// The latest known operators of `ledger`. Their predecessors' keys may be in anyone's hands.
     pub fn latest_operators(&self, ledger: LedgerId) -> KeySet {
         let info = &self.ledgers[ledger.index()];
@@ -232,6 +241,7 @@ impl Deployment {
 
     pub fn check(&self) -> Result<(), Refusal> {
         self.protocol.check()?;
+        Refusal::unless(self.overtime() <= OVERTIME_MAX, "overtime must be at most 7days")?;
         self.venue.check()?;
         Refusal::unless(
             self.founders() >= 2,

@@ -155,7 +155,7 @@ pub enum ClaimChange {
     Released,
     /// Dropped because it had lapsed.
     Lapsed,
-    /// Proven expired.
+    /// Its lien is proven to have ended.
     WrittenOff,
     /// Only the stage changed. Leaving `backing` is the warning to renew.
     Stage,

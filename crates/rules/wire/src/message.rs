@@ -81,6 +81,9 @@ pub enum Message {
     /// From the venue: it has judged the move with this `deadline`. If that is `granted`, the lien's
     /// next drop is the move's. Otherwise the move is over.
     MoveAnswered { lien: LienId, deadline: Height, granted: bool },
+    /// To the venue, alone or in a statement: which liens outlive their expiry. A statement without it
+    /// says that none does.
+    Overtime { overtime: Overtime },
 }
 
 impl Message {

@@ -68,6 +68,8 @@ pub enum Query {
     Shortfalls { after: Option<Key> },
     /// Venue, from version 5: the price at which a repair would now value each asset that it can.
     RepairPrices,
+    /// From version 6: the overtime that a collateral `ledger` gives, or that the venue counts on there.
+    Overtime { ledger: LedgerId },
 }
 
 /// The answer to a [`Query`].
@@ -106,6 +108,7 @@ pub enum View {
     Revoked(Vec<CommandId>),
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
+    Overtime(Overtime),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -144,13 +147,17 @@ pub struct Queued {
 
 /// Collateral locked for the venue. `locked` = `remaining` + `seized` + `dropped`, while it lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct Lien {
     pub id: LienId,
     pub owner: Key,
     pub asset: AssetId,
-    /// The lien is live at heights below this.
+    /// The owner's date. Credit stops before it, and a healthy venue frees the lien by then.
     pub expiry: Height,
+    /// When it returns without the venue's consent. Until then it can be seized, released or extended.
+    /// A lien with no overtime has none, and ends at its expiry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end: Option<Height>,
     pub locked: Amount,
     pub remaining: Amount,
     pub seized: Amount,
@@ -317,7 +324,7 @@ pub struct Margin {
     pub balance: Usd,
     pub credit: Usd,
     /// Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
-    /// in breach when this is below `maintenance`.
+    /// in breach when this is below `maintenance`, counting those whose liens are only in overtime.
     pub equity: Usd,
     pub maintenance: Usd,
     /// What positions and resting orders need.

@@ -38,6 +38,9 @@ pub struct Up {
     /// How long before expiry a lien stops counting, fixed at founding [default: 30m]
     #[arg(long, value_name = "DURATION")]
     seizure_window: Option<Span>,
+    /// How long after its expiry a lien can still be seized, fixed at founding [default: 24h]
+    #[arg(long, value_name = "DURATION")]
+    overtime: Option<Span>,
     /// How old a link's last round trip may be while it backs new risk, fixed at founding [default: 2s]
     #[arg(long, value_name = "DURATION")]
     stale_after: Option<Span>,
@@ -76,19 +79,22 @@ impl Up {
             plan.protocol.seizure_window =
                 self.seizure_window.unwrap_or(plan.protocol.seizure_window);
             plan.protocol.stale_after = self.stale_after.unwrap_or(plan.protocol.stale_after);
+            plan.overtime = self.overtime;
             return Ok(Cluster::found(&self.data, &plan, &program)?);
         }
         let cluster = Cluster::open(&self.data, &program)?;
         let founded = cluster.site().deployment();
         let (ledgers, window) = (founded.founders() - 1, founded.protocol.seizure_window);
-        let stale_after = founded.protocol.stale_after;
+        let (stale_after, overtime) = (founded.protocol.stale_after, founded.overtime());
         if self.ledgers.is_some_and(|it| usize::from(it) != ledgers)
             || self.seizure_window.is_some_and(|it| it != window)
             || self.stale_after.is_some_and(|it| it != stale_after)
+            || self.overtime.is_some_and(|it| it != overtime)
         {
             let why = format!(
                 "{} was founded with --ledgers {ledgers} --seizure-window '{window}' \
-                 --stale-after '{stale_after}'; to change them, choose another folder with --data",
+                 --stale-after '{stale_after}' --overtime '{overtime}'; to change them, \
+                 choose another folder with --data",
                 self.data.display()
             );
             return Err(Failure::bad_input("bad_config", why));

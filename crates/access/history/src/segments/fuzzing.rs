@@ -62,7 +62,8 @@ pub fn examples() -> Vec<Vec<u8>> {
         cash,
     };
     let [locked, remaining, seized, dropped] = [6, 3, 2, 1].map(Amount);
-    let lien = Lien { id, owner: account, asset, expiry, locked, remaining, seized, dropped };
+    let lien =
+        Lien { id, owner: account, asset, expiry, end: None, locked, remaining, seized, dropped };
     let claim = Claim { lien: id, asset, amount, expiry, stage: Stage::Pending, credit: cash };
     let events = [
         Event::Fill { account, fill },

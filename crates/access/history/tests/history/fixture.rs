@@ -18,6 +18,7 @@ pub fn lien(remaining: u64) -> Lien {
         id: LIEN,
         owner: ADA,
         asset: FERRO,
+        end: None,
         expiry,
         locked,
         remaining,

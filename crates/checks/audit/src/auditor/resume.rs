@@ -16,7 +16,8 @@ use crate::{Check, Moment};
 pub(crate) struct Model(Vec<Followed>, Money);
 
 impl Model {
-    /// A model that release 0.2.0 saved ends before the held seizures, and one of 0.3.0 before the proceeds.
+    /// A model that release 0.2.0 saved ends before the held seizures, one of 0.3.0 before the proceeds,
+    /// and one of 0.4.0 before the overtimes.
     pub(crate) fn read(bytes: &mut &[u8]) -> io::Result<Self> {
         let (ledgers, mut money): (_, Money) = BorshDeserialize::deserialize(bytes)?;
         if !bytes.is_empty() {
@@ -26,6 +27,9 @@ impl Model {
         if !bytes.is_empty() {
             money.read_proceeds(bytes)?;
             money.read_repaired_accounts(bytes)?;
+        }
+        if !bytes.is_empty() {
+            money.read_overtimes(bytes)?;
         }
         Ok(Self(ledgers, money))
     }
@@ -69,6 +73,7 @@ impl Auditor {
             money.all_preferences(),
             money.proceeds(),
             money.repaired_accounts(),
+            money.overtimes(),
         ))
     }
 
@@ -85,6 +90,7 @@ impl Auditor {
             }
             money.add(deployment, id);
         }
+        money.set_overtime_term(deployment.overtime());
         let waiting = ledgers.iter_mut().flat_map(|ledger| &mut ledger.queue);
         waiting.for_each(|(_, seen)| *seen = Moment::default());
         Self { ledgers, only, money: Some(money), ..Self::new(deployment) }

@@ -1,9 +1,10 @@
 //! A collateral ledger, worked out again from the commands that it accepted and the messages that
-//! it applied. Only the moment of an expiry is taken from its events; the rest are compared.
+//! it applied. Only the moment of a lien's return is taken from its events; the rest are compared.
 
 mod compare;
 mod keepers;
 mod moves;
+mod overtime;
 mod repair;
 mod top_ups;
 
@@ -18,7 +19,7 @@ use crate::totals::Tally;
 use crate::wide::{Wide, ZERO, wide};
 use crate::{Check, Map, family};
 
-/// An expired lien must be returned within this many heights of the last one that was.
+/// An ended lien must be returned within this many heights of the last one that was.
 const RETURN_HEIGHTS_MAX: u64 = 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,13 +31,18 @@ pub struct Collateral {
     assets: BTreeMap<AssetId, Stock>,
     free: Map<(Key, AssetId), Wide>,
     liens: Map<LienId, Lien>,
-    by_expiry: BTreeSet<(Height, LienId)>,
+    by_end: BTreeSet<(Height, LienId)>,
     keepers: Map<(Key, AssetId), Keeper>,
     newest_lien: Option<LienId>,
     last_return: Height,
     totals: Tally,
     /// A ledger that was upgraded counts payouts only from the venue's marker on.
     counts_payouts: bool,
+    /// The deployment's overtime, and the liens that have it once version 6 has begun.
+    #[borsh(skip)]
+    pub overtime_term: Span,
+    #[borsh(skip)]
+    pub overtime: Option<Overtime>,
     #[borsh(skip)]
     top_ups: top_ups::TopUps,
     #[borsh(skip)]
@@ -80,12 +86,14 @@ impl Collateral {
             assets: deployment.assets.iter().filter(|it| it.ledger == id).map(stock).collect(),
             free: Map::default(),
             liens: Map::default(),
-            by_expiry: BTreeSet::new(),
+            by_end: BTreeSet::new(),
             keepers: Map::default(),
             newest_lien: None,
             last_return: Height(0),
             totals: Tally::default(),
             counts_payouts: true,
+            overtime_term: deployment.overtime(),
+            overtime: None,
             top_ups: top_ups::TopUps::founded(),
             moves: moves::Moves::founded(),
             changed: Changed::default(),
@@ -93,7 +101,7 @@ impl Collateral {
     }
 
     pub fn read_v1(bytes: &mut &[u8]) -> std::io::Result<Self> {
-        let (id, protocol, block, height, assets, free, liens, by_expiry, newest_lien, last_return) =
+        let (id, protocol, block, height, assets, free, liens, by_end, newest_lien, last_return) =
             BorshDeserialize::deserialize(bytes)?;
         let (keepers, totals, counts_payouts, top_ups, moves, changed) = Default::default();
         Ok(Self {
@@ -104,12 +112,14 @@ impl Collateral {
             assets,
             free,
             liens,
-            by_expiry,
+            by_end,
             keepers,
             newest_lien,
             last_return,
             totals,
             counts_payouts,
+            overtime_term: OVERTIME_USUAL,
+            overtime: None,
             top_ups,
             moves,
             changed,
@@ -135,6 +145,8 @@ impl Collateral {
         let Block { version, stamp, .. } = block.record.block;
         (self.changed.is_v1, self.changed.stamp) = (version == Version::V1, stamp);
         self.counts_payouts &= version != Version::V1;
+        self.begin_overtime(version);
+        self.check_announced_overtime(&block.record.effects.sent, out);
         self.return_expired(events, out);
         // A link that freezes again in the block of its repair sends no statement.
         let is_repaired = events.iter().rev().find_map(|event| match event {
@@ -167,10 +179,8 @@ impl Collateral {
         out.at(self.id, self.block);
     }
 
-    /// Each live lien's id, owner and remainder.
-    pub fn live_liens(&self) -> impl Iterator<Item = (LienId, Key, Wide)> {
-        let live = self.liens.values().filter(|lien| self.height < lien.expiry);
-        live.map(|lien| (lien.id, lien.owner, wide(lien.remaining)))
+    pub fn live_liens(&self) -> impl Iterator<Item = &Lien> {
+        self.liens.values().filter(|lien| self.height < lien.ends_at())
     }
 
     pub fn pools(&self) -> impl Iterator<Item = (AssetId, Wide)> {
@@ -188,23 +198,23 @@ impl Collateral {
                 out.violate(Check::WrongLien, format_args!("lien {id} expired after it had ended"));
                 continue;
             };
-            let Lien { remaining, expiry, .. } = lien;
+            let (remaining, end) = (lien.remaining, lien.ends_at());
             require!(
                 out,
-                height >= expiry,
+                height >= end,
                 ReleasedWithoutProof,
-                "lien {id} returned {remaining} at height {height}, and lives until {expiry}"
+                "lien {id} returned {remaining} at height {height}, and lives until {end}"
             );
             self.add_free(lien.owner, lien.asset, wide(remaining), out);
             self.store(Lien { remaining: Amount::ZERO, ..lien });
             self.last_return = height;
         }
-        if let Some(&(expiry, id)) = self.by_expiry.first()
-            && expiry.max(self.last_return).until(height) > RETURN_HEIGHTS_MAX
+        if let Some(&(end, id)) = self.by_end.first()
+            && end.max(self.last_return).until(height) > RETURN_HEIGHTS_MAX
         {
             out.violate(
                 Check::WrongLien,
-                format_args!("lien {id} expired at {expiry}, and is still held"),
+                format_args!("lien {id} ended at {end}, and is still held"),
             );
             self.last_return = height;
         }
@@ -221,7 +231,9 @@ impl Collateral {
                         self.totals.add_seized(lien.owner, lien.asset, amount);
                     }
                 }
-                out.count().late_seizures += u64::from(lien.is_none());
+                // Overtime is for faults. A healthy deployment collects by the owner's expiry.
+                out.count().late_seizures +=
+                    u64::from(lien.is_none_or(|it| it.expiry <= self.height));
                 self.send(Message::SeizureResult { seizure, executed: lien.is_some() });
             }
             Message::Drop { lien, amount } => {
@@ -361,7 +373,8 @@ impl Collateral {
         self.newest_lien = self.newest_lien.max(Some(id));
         let [locked, remaining, seized, dropped] = [Amount::ZERO; 4];
         let expiry = self.height;
-        let empty = Lien { id, owner, asset, expiry, locked, remaining, seized, dropped };
+        let empty =
+            Lien { id, owner, asset, expiry, end: None, locked, remaining, seized, dropped };
         self.lock(empty, amount, Some(life), told, out);
     }
 
@@ -378,7 +391,7 @@ impl Collateral {
         let asked = self.height.plus(life.map_or(0, |life| life.0.div_ceil(self.protocol.pace.0)));
         let expiry = old.expiry.max(asked);
         let (locked, remaining) = (plus(old.locked, added), plus(old.remaining, added));
-        let lien = Lien { expiry, locked, remaining, ..old };
+        let lien = Lien { expiry, end: self.end_after(expiry), locked, remaining, ..old };
         require!(out, *told == lien, WrongLien, "the owner was told {told:?}, and it is {lien:?}");
         let left = self.height.until(expiry);
         let least = if added == Amount::ZERO { 0 } else { self.protocol.backing_window() };
@@ -395,7 +408,7 @@ impl Collateral {
     }
 
     fn live(&self, id: LienId) -> Option<Lien> {
-        self.liens.get(&id).filter(|lien| self.height < lien.expiry).copied()
+        self.liens.get(&id).filter(|lien| self.height < lien.ends_at()).copied()
     }
 
     fn owned(&self, id: LienId, signer: Key, out: &mut Findings) -> Option<Lien> {
@@ -430,12 +443,12 @@ impl Collateral {
             None => self.liens.remove(&lien.id),
         };
         stock.locked += wide(lien.remaining) - old.map_or(ZERO, |old| wide(old.remaining));
-        let [was, is] = [old, new].map(|lien| lien.map(|it| (it.expiry, it.id)));
+        let [was, is] = [old, new].map(|lien| lien.map(|it| (it.ends_at(), it.id)));
         if was != is {
             if let Some(was) = was {
-                self.by_expiry.remove(&was);
+                self.by_end.remove(&was);
             }
-            self.by_expiry.extend(is);
+            self.by_end.extend(is);
         }
         self.changed.liens.insert(lien.id, lien);
     }

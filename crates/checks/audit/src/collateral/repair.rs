@@ -21,10 +21,10 @@ pub fn statement_in(sent: &[Sent]) -> &[Sent] {
 impl Collateral {
     /// Checks a statement against the ledger as it now is. The order of its parts is free.
     pub(super) fn check_statement(&mut self, statement: &[Sent], out: &mut Findings) {
-        let live = self.liens.values().filter(|lien| self.height < lien.expiry);
-        let liens = live.map(|&Lien { id, owner, asset, remaining, expiry, .. }| {
-            Message::StatedLien { lien: id, owner, asset, remaining, expiry }
-        });
+        let liens =
+            self.live_liens().map(|&Lien { id, owner, asset, remaining, expiry, .. }| {
+                Message::StatedLien { lien: id, owner, asset, remaining, expiry }
+            });
         let totals = self.totals.iter().map(|totals| Message::StatedTotals { totals });
         let pools = self.assets.iter().map(|(&asset, stock)| Message::StatedPool {
             asset,
@@ -42,7 +42,9 @@ impl Collateral {
                     | Message::Runs { .. }
             )
         };
-        let due = liens.chain(totals).chain(pools).chain([end]).filter(counts);
+        let overtime = self.overtime.filter(|it| it.heights > 0);
+        let overtime = overtime.map(|overtime| Message::Overtime { overtime });
+        let due = liens.chain(totals).chain(pools).chain(overtime).chain([end]).filter(counts);
         let due: BTreeSet<_> = due.map(|message| encode(&message)).collect();
         // It also tells what each lien has added since a restore.
         let is_top_up = |message: &Message| {
@@ -84,6 +86,7 @@ impl Collateral {
                         .insert(asset.id, Stock { issuer, minted, free, pool, ..Stock::default() });
                 }
             }
+            (_, View::Overtime(overtime)) => self.overtime = Some(overtime),
             (_, View::Totals(page)) => page.into_iter().for_each(|it| self.totals.set(it)),
             (Query::Holdings { owner }, View::Holdings(Holdings { balances, liens, keepers })) => {
                 self.keepers.extend(keepers.iter().map(|it| ((owner, it.asset), *it)));

@@ -85,12 +85,14 @@ impl Venue {
                 self.block.due.push((lien.ledger, Message::Drop { lien, amount }));
             }
             ClaimChange::WrittenOff => {
-                let (proven, expiry) = (self.world.scene.bound(lien.ledger).proven, claim.expiry);
+                let scene = &self.world.scene;
+                let (proven, end) =
+                    (scene.bound(lien.ledger).proven, scene.end(lien, claim.expiry));
                 require!(
                     out,
-                    proven >= expiry,
+                    proven >= end,
                     WrongClaim,
-                    "{lien} lives until {expiry}, and was written off at {proven}"
+                    "{lien} lives until {end}, and was written off at {proven}"
                 );
             }
         }
@@ -304,6 +306,8 @@ impl Venue {
             .accounts
             .iter()
             .flat_map(|(owner, book)| book.claims.iter().map(|claim| (*owner, *claim)));
-        claims.filter(move |(_, claim)| claim.lien.ledger == ledger && height < claim.expiry)
+        claims.filter(move |(_, it)| {
+            it.lien.ledger == ledger && height < self.world.scene.end(it.lien, it.expiry)
+        })
     }
 }

@@ -51,6 +51,7 @@ impl Venue {
                 let bounds = overview.links.iter().map(|link| link.bound.unwrap_or_default());
                 self.world.scene.bounds = [Bound::default()].into_iter().chain(bounds).collect();
             }
+            (Query::Overtime { ledger }, View::Overtime(it)) => self.set_overtime(ledger, it),
             (_, View::Listings(listings)) => self.import_listings(listings),
             (_, View::Risk(risk)) => self.import_risk(&risk),
             (_, View::HeldSeizures(page)) => {

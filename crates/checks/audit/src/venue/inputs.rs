@@ -47,7 +47,12 @@ impl Venue {
         self.reports.start_block(stamp);
         self.orders.start_block();
         self.takeovers.start_block(stamp, self.world.terms.settlement_interval);
-        block.operations().for_each(|operation| self.repairs.operate(operation));
+        for operation in block.operations() {
+            self.repairs.operate(operation);
+            if let Operation::RepairLink { repair } = operation {
+                self.stated_overtimes.remove(&repair.peer);
+            }
+        }
         self.recall_requests();
         for (source, message) in &block.arrived {
             match self.block.after_statement.get_mut(source) {
@@ -111,6 +116,7 @@ impl Venue {
         message: &Message,
         out: &mut Findings,
     ) {
+        self.follow_overtime(source, message);
         match *message {
             Message::Locked { .. } if self.repairs.is_arriving(source) => {
                 self.repairs.take(source, message)

@@ -251,14 +251,14 @@ impl Venue {
                 || lean == Lean::Maybe && self.may_await_other_clocks(lien.ledger))
     }
 
-    /// Whether a claim's last seizure is due. That is at its lapse, or with half a seizure window left
-    /// in a grace and before version 5.
+    /// Whether a claim's last seizure is due. That is a seizure window before its lien's end, or half
+    /// of one in a grace and before version 5.
     pub(super) fn is_ending(&self, claim: &Held, lean: Lean) -> bool {
         let now = self.world.now();
         let waits = !self.seals_claims()
             || self.is_in_grace(claim.lien.ledger)
             || lean == Lean::Surely && self.lapses.graces_unknown;
-        now.stage(claim.lien, claim.expiry) == Stage::Lapsed
+        now.is_near_end(claim.lien, claim.expiry)
             && (!waits || now.heights_left(claim) <= self.world.protocol.window() / 2)
     }
 

@@ -35,6 +35,8 @@ pub struct Scene {
     pub prices: Vec<Price>,
     pub bounds: Vec<Bound>,
     #[borsh(skip)]
+    pub overtimes: Vec<Overtime>,
+    #[borsh(skip)]
     revision: u64,
 }
 
@@ -209,9 +211,9 @@ impl Scene {
         self.bounds.get(ledger.index()).copied().unwrap_or_default()
     }
 
-    /// After an outage that nothing measured, this goes by the estimate.
+    /// Whether the lien may have ended. After an outage that nothing measured, this goes by the estimate.
     pub fn may_have_expired(&self, lien: LienId, expiry: Height) -> bool {
-        self.bound(lien.ledger).upper.map(Height::estimate) >= Some(expiry)
+        self.bound(lien.ledger).upper.map(Height::estimate) >= Some(self.end(lien, expiry))
     }
 
     /// The collateral ledgers.
@@ -259,9 +261,15 @@ impl Valuer<'_> {
         }
     }
 
-    /// How many heights a claim's lien surely has left.
+    /// How many heights a claim's lien surely has left before its end.
     pub fn heights_left(self, claim: &Held) -> u64 {
-        self.scene.bound(claim.lien.ledger).upper.unwrap_or_default().estimate().until(claim.expiry)
+        let upper = self.scene.bound(claim.lien.ledger).upper.unwrap_or_default();
+        upper.estimate().until(self.scene.end(claim.lien, claim.expiry))
+    }
+
+    /// Whether a lien may end within a seizure window. With no overtime, that is from its lapse.
+    pub fn is_near_end(self, lien: LienId, expiry: Height) -> bool {
+        self.stage(lien, self.scene.end(lien, expiry)) == Stage::Lapsed
     }
 
     pub fn has_lapsed_claim(self, book: &Book) -> bool {
@@ -367,10 +375,10 @@ impl Valuer<'_> {
         cover
     }
 
-    /// Whether a claim's ledger is known, and its lien is not proven expired.
+    /// Whether a claim's ledger is known, and its lien is not proven to have ended.
     pub fn is_live(self, claim: &Held) -> bool {
         let Bound { proven, upper, .. } = self.scene.bound(claim.lien.ledger);
-        upper.is_some() && proven < claim.expiry
+        upper.is_some() && proven < self.scene.end(claim.lien, claim.expiry)
     }
 
     /// The balance plus what seizing all the claims would raise: without those that cannot be

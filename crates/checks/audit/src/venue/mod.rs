@@ -31,6 +31,7 @@ mod omissions;
 mod order_options;
 mod orders;
 mod outlook;
+mod overtime;
 mod patrol;
 mod preferences;
 mod prices;
@@ -80,6 +81,7 @@ use self::old_prices::OldPrices;
 use self::omissions::Omissions;
 use self::order_options::Options;
 use self::orders::Orders;
+use self::overtime::StatedOvertimes;
 use self::patrol::Patrol;
 use self::prices::Reports;
 use self::proceeds::Proceeds;
@@ -151,6 +153,8 @@ pub struct Venue {
     falls: Falls,
     #[borsh(skip)]
     unreported: Unreported,
+    #[borsh(skip)]
+    stated_overtimes: StatedOvertimes,
     #[borsh(skip)]
     seals: Seals,
     #[borsh(skip)]
@@ -295,6 +299,7 @@ impl Venue {
             freed: FreedMargins::default(),
             falls: Falls::default(),
             unreported: Unreported::default(),
+            stated_overtimes: StatedOvertimes::default(),
             seals: Seals::default(),
             proceeds: Proceeds::founded(),
             old_prices: OldPrices::default(),

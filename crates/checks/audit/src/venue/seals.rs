@@ -1,8 +1,8 @@
-//! Sealed claims, from version 5. Once a lapse has been served, no new loss rests on that claim, so
+//! Sealed claims, from version 5. Once a claim near its lien's end has been served, no new loss rests on it, so
 //! no seizure that is made from it afterwards leaves bad debt by being late.
 //!
-//! No event says when a claim is sealed. Any lapsed claim may be, and one surely is once the venue
-//! has had time to spare since its lapse.
+//! No event says when a claim is sealed. Any that is within a window of its end may be, and one surely is
+//! once the venue has had time to spare since then.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use crate::wide::{Wide, ZERO, wide};
 
 #[derive(Default)]
 pub struct Seals {
-    /// For each ledger, the claims that expire by this height are surely sealed.
+    /// For each ledger, the claims whose liens end by this height are surely sealed.
     sealed: BTreeMap<LedgerId, Height>,
     /// The same for those that had lapsed `idle_blocks` idle blocks ago.
     lapsed: BTreeMap<LedgerId, Height>,
@@ -90,10 +90,10 @@ impl Venue {
     pub(super) fn is_sealed(&self, claim: &Held, lean: Lean) -> bool {
         let Held { lien, expiry, .. } = *claim;
         match lean {
-            Lean::Surely => self.seals.sealed.get(&lien.ledger).is_some_and(|it| expiry <= *it),
-            Lean::Maybe => {
-                self.seals_claims() && self.world.now().stage(lien, expiry) == Stage::Lapsed
+            Lean::Surely => {
+                self.seals.sealed.get(&lien.ledger) >= Some(&self.world.scene.end(lien, expiry))
             }
+            Lean::Maybe => self.seals_claims() && self.world.now().is_near_end(lien, expiry),
         }
     }
 
@@ -192,7 +192,7 @@ impl Venue {
 
     /// The cash from a lien that is renewed past its lapse can be relied on again.
     pub(super) fn unseal_seizures(&mut self, owner: Key, lien: LienId, expiry: Height) {
-        if self.world.now().stage(lien, expiry) != Stage::Lapsed {
+        if !self.world.now().is_near_end(lien, expiry) {
             let seizures = self.accounts.get(&owner).into_iter().flat_map(|it| &it.seizures);
             for (it, _) in seizures.filter(|(it, known)| it.lien == lien && *known != expiry) {
                 self.seals.seizures.remove(&it.id);

@@ -246,7 +246,7 @@ impl Venue {
     ) {
         let Held { lien, expiry, .. } = *claim;
         let bound = self.world.scene.bound(lien.ledger);
-        let allowed = bound.upper.is_some() && bound.proven < expiry;
+        let allowed = bound.upper.is_some() && bound.proven < self.world.scene.end(lien, expiry);
         require!(
             out,
             allowed,
@@ -254,7 +254,7 @@ impl Venue {
             "{lien}, with expiry {expiry}, was seized under {bound:?}"
         );
         let (now, priced) = (self.world.now(), Priced::Asset { asset: claim.asset });
-        if !self.is_v1() && now.stage(lien, expiry) != Stage::Lapsed {
+        if !self.is_v1() && !now.is_near_end(lien, expiry) {
             self.require_fresh(priced, "a seizure", out);
         }
         if reason == SeizureReason::Chosen {

@@ -26,7 +26,7 @@ pub struct Backing {
     swept: BTreeSet<Key>,
     /// The seizures from claims that had lapsed.
     from_lapsed: BTreeSet<SeizureId>,
-    expiries: BTreeMap<LienId, Height>,
+    ends: BTreeMap<LienId, Height>,
 }
 
 /// What the judge knows beyond the books.
@@ -140,7 +140,7 @@ impl Backing {
             before_fall: BTreeMap::new(),
             swept: BTreeSet::new(),
             from_lapsed: BTreeSet::new(),
-            expiries: BTreeMap::new(),
+            ends: BTreeMap::new(),
         }
     }
 
@@ -156,7 +156,13 @@ impl Backing {
         if scene.change.fills(key).all(|it| it.kind != FillKind::Order)
             && !scene.change.has_operation()
         {
-            collateral_leaves_only_if_spare(scene, key, account, &exposure)?;
+            collateral_leaves_only_if_spare(
+                scene,
+                key,
+                account,
+                &exposure,
+                self.protocol.window(),
+            )?;
             self.seizures_are_needed(scene, key, account, &exposure, counts)?;
         }
         nothing_is_lost_to_an_election(scene, key, self.follow_sweep(scene.change, key))
@@ -173,7 +179,7 @@ impl Backing {
     }
 
     fn follow_lapses(&mut self, change: &Change, key: Key) {
-        self.expiries.extend(change.claims(key).map(|it| (it.0.lien, it.0.expiry)));
+        self.ends.extend(change.claims(key).map(|it| (it.0.lien, change.after.end(it.0))));
         let has_lapsed =
             |lien| change.claims(key).any(|it| (it.0.lien, it.0.stage) == (lien, Stage::Lapsed));
         let seizures = change.seizures(key).map(|it| it.0);
@@ -255,8 +261,8 @@ impl Backing {
         account: &Account,
         exposure: &Exposure,
     ) -> Verdict {
-        let exists = |it: &Claim| scene.heights[&it.lien.ledger] < it.expiry;
         let books = scene.change.after;
+        let exists = |it: &Claim| scene.heights[&it.lien.ledger] < books.end(it);
         let may_have_doubled =
             |it: &Claim| exists(it) && books.doubt(Priced::Asset { asset: it.asset }).is_some();
         let locked = credit(books, account, exists) + credit(books, account, may_have_doubled);
@@ -356,9 +362,8 @@ impl Backing {
             let gap =
                 exposure.initial + exposure.unrealised.max(0.0) + reported_loss(scene, account);
             let may_be_late = |it: &&Seizure| {
-                let (ledger, expiry) = (it.lien.ledger, self.expiries[&it.lien]);
-                let may_have_expired =
-                    books.bound(ledger).upper.map(Height::estimate) >= Some(expiry);
+                let (ledger, end) = (it.lien.ledger, self.ends[&it.lien]);
+                let may_have_expired = books.bound(ledger).upper.map(Height::estimate) >= Some(end);
                 ledger != seizure.lien.ledger && books.is_down(ledger)
                     || it.id != seizure.id
                         && (may_have_expired || self.from_lapsed.contains(&it.id))
@@ -396,6 +401,7 @@ fn collateral_leaves_only_if_spare(
     key: Key,
     account: &Account,
     exposure: &Exposure,
+    window: u64,
 ) -> Verdict {
     let books = scene.change.after;
     let is_let_go = |(claim, change, amount): &(&Claim, ClaimChange, Amount)| {
@@ -419,7 +425,9 @@ fn collateral_leaves_only_if_spare(
         let (size, mark) = (real(it.size.wide()), books.mark(it.market));
         had += size * (worse(Priced::Market { market: it.market }, mark, size < 0.0) - mark);
     }
-    for it in account.claims.iter().filter(|it| is_live(it)) {
+    // A lapsed claim that is kept in overtime can still pay.
+    let is_kept = |it: &Claim| books.heights_left(it) > window && !books.is_down(it.lien.ledger);
+    for it in account.claims.iter().filter(|it| is_live(it) || is_kept(it)) {
         let price = books.price(it.asset);
         had += books.credit(it.asset, it.amount)
             * worse(Priced::Asset { asset: it.asset }, price, false)

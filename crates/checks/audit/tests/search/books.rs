@@ -21,6 +21,8 @@ pub struct Books {
     /// How much longer each link can be down and still be awaited after an election.
     pub awaitable: BTreeMap<LedgerId, Span>,
     pub in_grace: bool,
+    /// The heights of overtime that the deployment promises, whatever the venue counts on.
+    pub overtime: u64,
 }
 
 /// Millionths as whole units.
@@ -58,6 +60,7 @@ impl Books {
             awaited,
             awaitable,
             in_grace: false,
+            overtime: 0,
         }
     }
 
@@ -108,9 +111,13 @@ impl Books {
         }
     }
 
-    /// How many heights a claim's lien surely has left.
+    /// How many heights a claim's lien surely has left before its end.
     pub fn heights_left(&self, claim: &Claim) -> u64 {
-        self.bound(claim.lien.ledger).upper.unwrap_or_default().estimate().until(claim.expiry)
+        self.bound(claim.lien.ledger).upper.unwrap_or_default().estimate().until(self.end(claim))
+    }
+
+    pub fn end(&self, claim: &Claim) -> Height {
+        claim.expiry.plus(self.overtime)
     }
 
     pub fn doubt(&self, of: Priced) -> Option<Doubt> {

@@ -11,6 +11,7 @@ use crate::backing::{Backing, Scene};
 use crate::books::{Books, holding, real};
 use crate::crowds::{ample_margin_is_never_short, risk_is_covered};
 use crate::expiries::Expiries;
+use crate::overtime::Overtimes;
 use crate::true_prices::TruePrices;
 use crate::world::PACE;
 
@@ -36,6 +37,7 @@ pub struct Bounds {
     pub true_prices: TruePrices,
     backing: Backing,
     expiries: Expiries,
+    overtimes: Overtimes,
     protocol: Protocol,
     block: u64,
     term: u64,
@@ -221,6 +223,7 @@ impl Bounds {
             books,
             faults,
             expiries: Expiries::default(),
+            overtimes: Overtimes::default(),
             counts,
             true_prices: TruePrices::default(),
             backing: Backing::new(protocol),
@@ -266,6 +269,7 @@ impl Bounds {
     pub fn judge(&mut self, record: &Record, mut after: Books) {
         let is_new_term = std::mem::replace(&mut self.term, record.term) != record.term;
         let passed = record.block.stamp.since(self.now);
+        after.overtime = self.books.overtime;
         after.await_links(&self.books, passed, is_new_term, self.protocol);
         if record.block.stamp.since(self.now) > self.protocol.stale_after {
             self.came_back = record.block.stamp;
@@ -349,9 +353,10 @@ impl Bounds {
             has_room,
         };
         let verdicts = [
-            self.true_prices.judge(&scene, key, old),
+            self.true_prices.judge(&scene, (key, old), self.protocol.window()),
             self.expiries.judge(&scene, self.protocol, (key, old), &mut self.counts),
             self.backing.judge(&scene, key, &mut self.counts),
+            self.overtimes.judge(&scene, self.protocol, key, &mut self.counts),
         ];
         for verdict in verdicts {
             require!(self, verdict.is_ok(), "{}", verdict.unwrap_err());

@@ -24,7 +24,7 @@ pub struct Expiries {
 
 #[derive(Default)]
 struct Lapse {
-    expiry: Height,
+    end: Height,
     chances: u32,
     /// The venue's block by which it must have been served.
     served_in: Option<u64>,
@@ -47,7 +47,7 @@ impl Expiries {
     pub fn note_home_block(&mut self, ledger: LedgerId, record: &Record) {
         let heard = record.block.proofs.iter().map(|it| it.certificate.checkpoint.block).max();
         for (_, lapse) in self.lapses.iter_mut().filter(|(lien, _)| lien.ledger == ledger) {
-            lapse.was_reached |= record.block.height < lapse.expiry
+            lapse.was_reached |= record.block.height < lapse.end
                 && lapse.served_in.is_some_and(|block| Some(block) <= heard);
         }
     }
@@ -92,24 +92,25 @@ impl Expiries {
         if is_running && !has_lapse && account.seizures.is_empty() {
             trader.excused = shortfall;
         }
-        self.follow_lapses(scene, scene.is_chance(protocol), key);
+        self.follow_lapses(scene, protocol, key);
         match !is_running || shortfall <= excused + CENT {
             true => Ok(()),
             false => Err(format!("early bad debt: {key} is short {shortfall}, and lost {excused}")),
         }
     }
 
-    fn follow_lapses(&mut self, scene: &Scene, is_chance: bool, key: Key) {
+    fn follow_lapses(&mut self, scene: &Scene, protocol: Protocol, key: Key) {
+        let (is_chance, window) = (scene.is_chance(protocol), protocol.window());
         let books = scene.change.after;
         let account = &books.accounts[&key];
         let is_closing = scene.change.fills(key).any(|it| !it.maker && it.kind != FillKind::Order);
         for claim in &account.claims {
-            if claim.stage != Stage::Lapsed {
+            if claim.stage != Stage::Lapsed || books.heights_left(claim) > window {
                 self.lapses.remove(&claim.lien);
                 continue;
             }
             let lapse = self.lapses.entry(claim.lien).or_default();
-            lapse.expiry = claim.expiry;
+            lapse.end = books.end(claim);
             lapse.chances += u32::from(is_chance && scene.graces.is_empty() && !is_closing);
             if lapse.chances == BLOCKS_TO_SERVE && lapse.served_in.is_none() {
                 let is_sound = books.doubt(Priced::Asset { asset: claim.asset }).is_none()

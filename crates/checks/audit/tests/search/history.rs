@@ -28,7 +28,7 @@ const TRADERS_MAX: usize = 32;
 /// A stablecoin on the first ledger, and two volatile assets on the second.
 const ASSETS: [AssetId; 3] = [AssetId(0), AssetId(1), AssetId(2)];
 const STABLE: AssetId = ASSETS[0];
-pub const WINDOW: Span = Span::seconds(100);
+const WINDOW: Span = Span::seconds(100);
 /// The shortest life that a lien may have. It lapses in under a minute.
 const LIFE_MIN: Span = Span::seconds(150);
 const LIFE_LONG: Span = Span::hours(100);
@@ -66,8 +66,6 @@ const THEMES: [(&str, &str); 12] = [
 
 /// The steps that a search draws from, and its themes.
 pub struct Mix {
-    /// The test that runs it.
-    pub name: &'static str,
     kinds: &'static [Step],
     themes: &'static [(&'static str, &'static str)],
     /// How likely faults may be to be mended after each step.
@@ -76,17 +74,11 @@ pub struct Mix {
     opening: fn(&mut History),
 }
 
-pub const ATTACKS: Mix = Mix {
-    name: "no_history",
-    kinds: KINDS,
-    themes: &THEMES,
-    diligence: [0.05, 0.3, 0.6],
-    opening: |_| {},
-};
+pub const ATTACKS: Mix =
+    Mix { kinds: KINDS, themes: &THEMES, diligence: [0.05, 0.3, 0.6], opening: |_| {} };
 
 /// Faults that overlap, and last until liens expire.
 pub const FAULTS: Mix = Mix {
-    name: "margin_is_backed",
     kinds: steps![
         open 4, open_briefly 10, hedge 2, quote 4, stop 2, leave 4, withdraw 5, jump 3, drift 6,
         collapse 2, glitch 1, wait 2, age 10, silence 5, halt 5, halt_and_move 3, delist 1, terms 1,
@@ -108,7 +100,6 @@ pub const FAULTS: Mix = Mix {
 
 /// Collateral that collapses with its feed dead or alive, and reports that are wrong.
 pub const COLLAPSES: Mix = Mix {
-    name: "a_stale_price",
     kinds: steps![
         exploit_a_fall 6, misreport 3, fall_in_an_outage 2, take_both_sides 3, fall_in_silence 2,
         fall_in_view 2, flap 4, add_cheap_units 6, take_home 4, open 2, open_briefly 3, quote 2,
@@ -128,7 +119,6 @@ pub const COLLAPSES: Mix = Mix {
 
 /// Relays that lag steadily, and owners who keep lapsed liens until they expire.
 pub const LAGS: Mix = Mix {
-    name: "only_an_outage",
     kinds: steps![
         lag 8, jump_at_an_expiry 3, extend_briefly 2, climb_a_ladder 2, owe_on_two_bad_links 2,
         open_briefly 5, quote 3, leave 3, withdraw 4, jump 3, drift 6, renew 2, lock_late 1, link 2,
@@ -144,7 +134,6 @@ pub const LAGS: Mix = Mix {
 
 /// Debtors who have sound collateral, and try to pay with units whose price is unsure.
 pub const UNSURE: Mix = Mix {
-    name: "unsure_units",
     kinds: steps![
         pay_with_unreported_units 5, lapse_in_a_fall 4, prefer 3, flap 3, add_cheap_units 3,
         take_home 4, leave 3, withdraw 5, jump 2, drift 4, confirm 2, halt 1, lag 1, link 1, outage 1,
@@ -157,7 +146,6 @@ pub const UNSURE: Mix = Mix {
 
 /// Prices that return one at a time, falls in steps, and closes into a second key.
 pub const FALSE_LOSSES: Mix = Mix {
-    name: "nobody_bears",
     kinds: steps![
         lapse_in_a_long_fall 2, return_in_parts 5, lapse_into_a_second_key 1, await_added_units 2,
         replace_with_unreported_units 2, flap 2, silence 2, add_cheap_units 2, take_home 2, withdraw 5,
@@ -170,7 +158,6 @@ pub const FALSE_LOSSES: Mix = Mix {
 
 /// Falls that come to light only after a lapse or an outage.
 pub const LATE_FALLS: Mix = Mix {
-    name: "falls_that_are_reported_late",
     kinds: steps![
         fall_after_a_lapse 5, return_suspect 4, flap 2, silence 2, add_cheap_units 2, take_home 3,
         withdraw 5, jump 2, drift 3, confirm 4, halt 2, link 1, outage 2, renew 1, allowance 1
@@ -182,7 +169,6 @@ pub const LATE_FALLS: Mix = Mix {
 
 /// Power cuts in which the venue's clocks lose time, among other faults and collapses.
 pub const POWER_CUTS: Mix = Mix {
-    name: "clocks_that_go_back",
     kinds: steps![
         power_cut 10, brief_power_cut 3, hold_up_report 2, open 3, open_briefly 10, quote 2, leave 3,
         withdraw 5, jump 2, drift 4, age 3, silence 3, link 4, outage 2, election 2, renew 2, top_up 2,
@@ -200,7 +186,6 @@ pub const POWER_CUTS: Mix = Mix {
 
 /// Runs of breaches and slides of over a half, with falling collateral and dark links.
 pub const CRASHES: Mix = Mix {
-    name: "a_crash",
     kinds: steps![
         grind 3, plunge 1, dip 1, misreport_in_steps 1, open 4, hedge 3, quote 4, stop 3, leave 3,
         withdraw 6, jump 2, drift 4, top_up 3, add_cheap_units 2, take_home 3, confirm 2, link 2,
@@ -213,7 +198,6 @@ pub const CRASHES: Mix = Mix {
 
 /// Blocks of many commands from careless traders and their accomplices, on thin margins.
 pub const CROWDS: Mix = Mix {
-    name: "no_crowd",
     kinds: steps![
         spend_twice 8, exit_everywhere 3, close_together 4, fail_together 2, hit_every_quote 4, melee 10, drift_apart 3, stop 2, amend 1,
         withdraw 2, slide 1, jump 1, collapse 1, silence 1, halt 1, link 1, lapse 1, loosen 1, allowance 1
@@ -231,7 +215,6 @@ pub const CROWDS: Mix = Mix {
 
 /// Owners' choices, among crowds, losses and faults.
 pub const CHOICES: Mix = Mix {
-    name: "no_choice",
     kinds: steps![
         prefer 14, open 6, open_briefly 3, hedge 2, quote 3, stop 1, amend 1, leave 2, withdraw 6,
         jump 5, drift 4, top_up 6, lapse 2, age 2, collapse 1, link 2, outage 1, silence 1, terms 2,
@@ -244,7 +227,6 @@ pub const CHOICES: Mix = Mix {
 
 /// Crowds whose orders have brackets, trails, expiry times and groups.
 pub const OPTIONS: Mix = Mix {
-    name: "orders_with_options",
     kinds: steps![
         melee_with_options 20, sweep_a_group 3, drift_apart 8, quote 5, close_together 1, stop 1, amend 3,
         leave 2, withdraw 2, slide 1, jump 2, silence 1, halt 1, delist 1, link 1, lapse 1, outage 1, allowance 2
@@ -256,7 +238,6 @@ pub const OPTIONS: Mix = Mix {
 
 /// Parents and sub-accounts that pass money between them, among losses and faults.
 pub const FAMILIES: Mix = Mix {
-    name: "no_family",
     kinds: steps![
         pay_relatives 12, move_to_a_relative 8, open 8, open_briefly 2, shift 6, leave 3, quote 2,
         withdraw 3, jump 5, collapse 4, glitch 1, top_up 2, lapse 1, link 2, blackout 1, outage 1,
@@ -269,7 +250,6 @@ pub const FAMILIES: Mix = Mix {
 
 /// Families, order options and owners' choices together, among every kind of loss.
 pub const FIRMS: Mix = Mix {
-    name: "no_firm",
     kinds: steps![
         melee_with_options 18, sweep_a_group 2, prefer 7, pay_relatives 6, move_to_a_relative 5,
         drift_apart 6, open 5, open_briefly 3, shift 3, quote 3, close_together 2, fail_together 2,
@@ -291,13 +271,26 @@ pub const FIRMS: Mix = Mix {
 };
 
 /// Blocks of many commands, each compared with running them one at a time.
-pub const QUEUES: Mix = Mix {
-    name: "a_crowded_block",
-    kinds: &[],
-    themes: &[("", "")],
-    diligence: [0.0; 3],
-    opening: History::queue_up,
-};
+pub const QUEUES: Mix =
+    Mix { kinds: &[], themes: &[("", "")], diligence: [0.0; 3], opening: History::queue_up };
+
+/// The version of every ledger's rules, and the deployment's timing.
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub version: Version,
+    pub window: Span,
+    pub overtime: Span,
+}
+
+impl Setup {
+    /// Liens end as they expire, as those from before version 6 do.
+    pub const NO_OVERTIME: Self =
+        Self { version: Version::CURRENT, window: WINDOW, overtime: Span(0) };
+    /// Some faults end within the overtime, and some outlast it.
+    pub const SHORT_OVERTIME: Self = Self { overtime: Span::seconds(150), ..Self::NO_OVERTIME };
+    /// No fault outlasts it.
+    pub const USUAL: Self = Self { overtime: OVERTIME_USUAL, ..Self::NO_OVERTIME };
+}
 
 pub struct History {
     world: World,
@@ -311,13 +304,19 @@ pub struct History {
 }
 
 impl History {
-    pub fn run(mix: &Mix, seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
+    pub fn run(
+        mix: &Mix,
+        setup: Setup,
+        seed: u64,
+        steps: &[u64],
+        verbose: bool,
+    ) -> Result<Counts, String> {
         let (favoured, dropped) = mix.themes[seed as usize % mix.themes.len()];
         let weight = |(name, weight, _): &Step| {
             let is_in = |names: &str| names.split(' ').any(|it| it == *name);
             weight * u32::from(!is_in(dropped)) * if is_in(favoured) { 5 } else { 1 }
         };
-        let mut history = Self::found(seed, (Version::CURRENT, WINDOW), verbose);
+        let mut history = Self::found(seed, setup, verbose);
         let diligence = history.pick(&mix.diligence);
         (mix.opening)(&mut history);
         for step in steps.iter().filter(|_| !mix.kinds.is_empty()) {
@@ -339,7 +338,7 @@ impl History {
 
     /// What the fund and the winners gain, in dollars, from one step of `mix` and the recovery after it.
     pub fn funds_result(mix: &Mix, step: &str, seed: u64, verbose: bool) -> f64 {
-        let mut history = Self::found(seed, (Version::CURRENT, WINDOW), verbose);
+        let mut history = Self::found(seed, Setup::USUAL, verbose);
         let before = history.world.books().risk.fund_value;
         history.take_only(mix, step);
         assert_eq!(history.world.fault(), None, "{step} {seed}");
@@ -348,9 +347,9 @@ impl History {
         real((books.risk.fund_value - written_down - before).0)
     }
 
-    /// Every bound that one step of `mix` passes, under a version of the rules and a seizure window.
-    pub fn faults_of(mix: &Mix, step: &str, seed: u64, rules: (Version, Span)) -> Vec<String> {
-        let mut history = Self::found(seed, rules, false);
+    /// Every bound that one step of `mix` passes.
+    pub fn faults_of(mix: &Mix, step: &str, seed: u64, setup: Setup) -> Vec<String> {
+        let mut history = Self::found(seed, setup, false);
         history.take_only(mix, step);
         history.world.fault().into_iter().chain(history.world.bounds.faults).collect()
     }
@@ -362,11 +361,12 @@ impl History {
         self.recover();
     }
 
-    fn found(seed: u64, (version, window): (Version, Span), verbose: bool) -> Self {
+    fn found(seed: u64, Setup { version, window, overtime }: Setup, verbose: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut it = deployment(2);
         let stale_after = Span(6 * PACE.0);
         it.protocol = Protocol { pace: PACE, stale_after, seizure_window: window, ..it.protocol };
+        it.overtime = Some(overtime);
         it.venue.reporters.truncate(1);
         it.venue.settlement_interval = Span::seconds(*[45, 120, 3_600].choose(&mut rng).unwrap());
         it.assets.push(Asset { id: ASSETS[2], name: "THIRD".into(), ..it.assets[1].clone() });
@@ -393,6 +393,7 @@ impl History {
             has_families: false,
         };
         history.world.venue.version = version;
+        history.world.homes.iter_mut().for_each(|home| home.solo.version = version);
         history.world.pass(4);
         if history.rng.random() {
             history.caps();

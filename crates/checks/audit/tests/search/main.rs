@@ -9,6 +9,7 @@ mod bounds;
 mod crowds;
 mod expiries;
 mod history;
+mod overtime;
 mod true_prices;
 mod world;
 
@@ -17,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use history::{
     ATTACKS, CHOICES, COLLAPSES, CRASHES, CROWDS, FAMILIES, FAULTS, History, Mix, POWER_CUTS,
-    QUEUES, STEPS,
+    QUEUES, STEPS, Setup,
 };
 
 use wire::{Span, Version};
@@ -31,23 +32,23 @@ fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|it| it.parse().expect("a whole number"))
 }
 
-fn run(mix: &Mix, seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
-    std::panic::catch_unwind(|| History::run(mix, seed, steps, verbose))
+fn run(mix: &Mix, setup: Setup, seed: u64, steps: &[u64], verbose: bool) -> Result<Counts, String> {
+    std::panic::catch_unwind(|| History::run(mix, setup, seed, steps, verbose))
         .unwrap_or_else(|_| Err("panic: see above".into()))
 }
 
 /// Leaves out every step that the same bound fails without, and prints what remains.
-fn explain(mix: &Mix, seed: u64) {
+fn explain(mix: &Mix, setup: Setup, seed: u64) {
     let mut steps = Vec::from_iter(0..STEPS);
-    let Err(fault) = run(mix, seed, &steps, false) else { return };
+    let Err(fault) = run(mix, setup, seed, &steps, false) else { return };
     let bound = fault.split(':').next().unwrap();
     for step in (0..STEPS).rev() {
         let fewer = Vec::from_iter(steps.iter().copied().filter(|it| *it != step));
-        if run(mix, seed, &fewer, false).is_err_and(|it| it.starts_with(bound)) {
+        if run(mix, setup, seed, &fewer, false).is_err_and(|it| it.starts_with(bound)) {
             steps = fewer;
         }
     }
-    panic!("steps {steps:?}: {}", run(mix, seed, &steps, true).unwrap_err());
+    panic!("steps {steps:?}: {}", run(mix, setup, seed, &steps, true).unwrap_err());
 }
 
 #[test]
@@ -86,7 +87,8 @@ fn only_an_outage_of_a_window_leaves_bad_debt() {
 fn no_lag_leaves_bad_debt_at_the_default_window() {
     for step in ["jump_at_an_expiry", "extend_briefly", "climb_a_ladder", "owe_on_two_bad_links"] {
         let faults = |seed, version| {
-            History::faults_of(&history::LAGS, step, seed, (version, Span::seconds(30 * 60)))
+            let setup = Setup { version, window: Span::seconds(30 * 60), ..Setup::NO_OVERTIME };
+            History::faults_of(&history::LAGS, step, seed, setup)
         };
         let seed = (0..40).find(|seed| !faults(*seed, Version::V4).is_empty()).expect(step);
         assert_eq!(faults(seed, Version::CURRENT), [""; 0], "{step} {seed}");
@@ -123,8 +125,8 @@ fn the_losses_that_version_4_allowed_are_found() {
         (&history::FALSE_LOSSES, "lapse_in_a_long_fall", "fund's value"),
         (&history::UNSURE, "lapse_in_a_fall", "unsure sale"),
     ] {
-        let mut faults = (0..40)
-            .flat_map(|seed| History::faults_of(mix, step, seed, (Version::V4, history::WINDOW)));
+        let setup = Setup { version: Version::V4, ..Setup::NO_OVERTIME };
+        let mut faults = (0..40).flat_map(|seed| History::faults_of(mix, step, seed, setup));
         assert!(faults.any(|it| it.starts_with(bound)), "{step} passed no bound of {bound}");
     }
 }
@@ -143,7 +145,7 @@ fn the_histories_that_once_failed_pass() {
         (&history::UNSURE, 160),
         (&history::LATE_FALLS, 75),
     ] {
-        let result = run(mix, seed, &Vec::from_iter(0..STEPS), false);
+        let result = run(mix, Setup::NO_OVERTIME, seed, &Vec::from_iter(0..STEPS), false);
         assert_eq!(result.err(), None, "seed {seed}");
     }
 }
@@ -206,20 +208,25 @@ fn funds_results() {
     }
 }
 
-/// Requires that no history fails, and that each of the `wanted` things happens in one.
+/// Most searches have no overtime, so that liens end within a history. `overtime.rs` has the others.
 fn search(mix: &Mix, histories_usual: u64, wanted: &[&str]) {
+    search_under(mix, Setup::NO_OVERTIME, histories_usual, wanted);
+}
+
+/// Requires that no history fails, and that each of the `wanted` things happens in one.
+fn search_under(mix: &Mix, setup: Setup, histories_usual: u64, wanted: &[&str]) {
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
     if let Some(seed) = setting("SEARCH_SEED") {
-        return explain(mix, seed);
+        return explain(mix, setup, seed);
     }
     let histories = setting("SEARCH_HISTORIES").unwrap_or(histories_usual);
     let (steps, next) = (Vec::from_iter(0..STEPS), AtomicU64::new(0));
     let search = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         let results = seeds.take_while(|seed| *seed < histories).map(|seed| {
-            run(mix, seed, &steps, false).inspect_err(|fault| {
+            run(mix, setup, seed, &steps, false).inspect_err(|fault| {
                 eprintln!(
-                    "{fault}\n  SEARCH_SEED={seed} cargo test -p tidewater-audit --test search {}",
-                    mix.name
+                    "{fault}\n  SEARCH_SEED={seed} cargo test -p tidewater-audit --test search {test}"
                 )
             })
         });

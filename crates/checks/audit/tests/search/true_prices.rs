@@ -151,7 +151,7 @@ impl TruePrices {
         }
     }
 
-    pub fn judge(&mut self, scene: &Scene, key: Key, old: &Account) -> Verdict {
+    pub fn judge(&mut self, scene: &Scene, (key, old): (Key, &Account), window: u64) -> Verdict {
         let change = scene.change;
         let Change { before, after, .. } = *change;
         let (trader, account) = (self.traders.entry(key).or_default(), &after.accounts[&key]);
@@ -177,7 +177,7 @@ impl TruePrices {
         }
         self.follow_seizures(change, key)?;
         self.sales_are_fair(change, key)?;
-        self.holds_follow_reports(after, key)?;
+        self.holds_follow_reports(after, key, window)?;
         self.costs_the_fund_no_more(after, key)
     }
 
@@ -267,7 +267,7 @@ impl TruePrices {
     }
 
     /// No lapsed claim waits to go home while a reported fall leaves confirmed seizures short of units.
-    fn holds_follow_reports(&mut self, books: &Books, key: Key) -> Verdict {
+    fn holds_follow_reports(&mut self, books: &Books, key: Key, window: u64) -> Verdict {
         let account = &books.accounts[&key];
         for &asset in self.now.keys() {
             let each = reported(books, asset) * after_fee(books, asset);
@@ -279,7 +279,10 @@ impl TruePrices {
                 && books.risk.pause.is_none()
                 && account.positions.is_empty()
                 && account.seizures.is_empty()
-                && account.claims.iter().any(|it| (it.asset, it.stage) == (asset, Stage::Lapsed));
+                && account
+                    .claims
+                    .iter()
+                    .any(|it| it.asset == asset && books.heights_left(it) <= window);
             let blocks = self.unheld_for.remove(&(key, asset)).unwrap_or_default() + 1;
             self.unheld_for.extend(is_due.then_some(((key, asset), blocks)));
             if blocks > UNHELD_BLOCKS_MAX {

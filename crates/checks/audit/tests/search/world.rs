@@ -89,8 +89,12 @@ impl World {
             has_mail: true,
         };
         let venue = Solo::found(deployment, VENUE);
+        let overtime = deployment.protocol.heights_ceil(deployment.overtime());
         Self {
-            bounds: Bounds::new(deployment.protocol, Books::read(&venue, &[])),
+            bounds: Bounds::new(
+                deployment.protocol,
+                Books { overtime, ..Books::read(&venue, &[]) },
+            ),
             venue,
             homes: [1, 2].map(home),
             traders: vec![],

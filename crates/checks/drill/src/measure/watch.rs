@@ -26,7 +26,8 @@ pub struct Watch {
     pub causes: Causes,
     /// Each amount that the venue claimed, and when the block that did so was cut.
     pub claims: Vec<(Claimed, Span)>,
-    /// When each seizure was executed, or `NEVER` if it came too late.
+    /// When each seizure was executed, or `NEVER` if it came after its lien's expiry. Overtime is for
+    /// faults, so it excuses no seizure in a drill.
     executed: HashMap<SeizureId, Duration>,
     liquidated: HashSet<Key>,
     seen: Seen,
@@ -78,16 +79,24 @@ impl Watch {
             self.causes.block(record.number, at, &record.effects.events);
             self.venue_events(record, at);
         }
+        // A ledger's events and its results give the executed seizures in the same order.
+        let mut landed = record.effects.events.iter().filter_map(|event| match event {
+            Event::Lien { lien, change: LienChange::Seized, .. } => {
+                Some(if record.block.height < lien.expiry { at } else { NEVER })
+            }
+            _ => None,
+        });
+        let mut time_of = |executed| if executed { landed.next().unwrap_or(at) } else { NEVER };
         for Sent { destination, position, message } in &record.effects.sent {
             let weight = match message {
                 Message::Locked { owner, .. } => u64::from(!self.backlog_owners.contains(owner)),
                 Message::Drop { lien, .. } => u64::from(!self.backlog_liens.contains(lien)),
                 Message::SeizureResult { seizure, executed } => {
-                    self.executed.insert(*seizure, if *executed { at } else { NEVER });
+                    self.executed.insert(*seizure, time_of(*executed));
                     1
                 }
                 Message::SeizuresExecuted { seizures } => {
-                    self.executed.extend(seizures.iter().map(|seizure| (*seizure, at)));
+                    self.executed.extend(seizures.iter().map(|seizure| (*seizure, time_of(true))));
                     seizures.len() as u64
                 }
                 _ => 1,

@@ -252,7 +252,7 @@ mod tests {
         let [remaining, locked, seized, dropped] =
             [locked - dropped, locked, 0, dropped].map(Amount);
         let (owner, expiry) = (Key::FUND, Height(9));
-        Lien { id: ID, owner, asset: ASSET, expiry, locked, remaining, seized, dropped }
+        Lien { id: ID, owner, asset: ASSET, expiry, end: None, locked, remaining, seized, dropped }
     }
 
     fn claim(amount: u64) -> Claim {

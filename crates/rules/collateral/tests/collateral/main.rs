@@ -4,5 +4,6 @@ mod keepers;
 mod liens;
 mod limits;
 mod meddling;
+mod overtime;
 mod sub_accounts;
 mod world;

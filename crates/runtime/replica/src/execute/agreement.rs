@@ -1,7 +1,7 @@
 //! Compares a replica's deployment file with the state that it has loaded.
 
 use ledger::{Ledger, Rules};
-use wire::{Deployment, LedgerId, Protocol};
+use wire::{Deployment, LedgerId, Protocol, Query, View};
 
 /// Refuses unless `file` has the settings that `state` was founded with and that never change.
 pub fn require_agreement<R: Rules>(
@@ -14,7 +14,13 @@ pub fn require_agreement<R: Rules>(
     }
     let listed = settings(&file.protocol, file.founding_peers_of(ledger).count());
     let agreed = settings(state.protocol(), state.links().len() - state.added().len());
-    match listed.into_iter().zip(agreed).find(|(listed, agreed)| listed != agreed) {
+    let overtime = match state.query(&Query::Overtime { ledger }) {
+        Ok(View::Overtime(it)) => Some([file.protocol.heights_ceil(file.overtime()), it.heights]),
+        _ => None,
+    };
+    let overtime =
+        overtime.map(|it| it.map(|it| ("overtime", file.protocol.span_of(it).to_string())).into());
+    match listed.into_iter().zip(agreed).chain(overtime).find(|(listed, agreed)| listed != agreed) {
         None => Ok(()),
         Some(((name, listed), (_, agreed))) => Err(format!(
             "deployment_disagrees: {name} is {listed} in the deployment file, but the ledger was \

@@ -20,6 +20,7 @@ pub const SALT: AssetId = AssetId(0);
 pub const RELAYS: [Process; 2] = [Process::Relay(0), Process::Relay(1)];
 /// Short enough that a lien can expire while someone watches.
 const SEIZURE_WINDOW: Span = Span::seconds(4);
+const OVERTIME: Span = Span::seconds(2);
 const POLL: Duration = Duration::from_millis(20);
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// How long an amount has to come right. It takes milliseconds unless the machine is very busy.
@@ -37,6 +38,7 @@ impl Stage {
     pub fn found(folder: &Path, output: Output) -> Outcome<Self> {
         let mut plan = Plan::default();
         plan.protocol.seizure_window = SEIZURE_WINDOW;
+        plan.overtime = Some(OVERTIME);
         let cluster = Cluster::found(folder, &plan, &std::env::current_exe()?)?;
         let (prices, checked) = Default::default();
         Ok(Self { client: cluster.client(), cluster, prices, checked, output })

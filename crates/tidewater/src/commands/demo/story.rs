@@ -159,7 +159,7 @@ async fn a_leader_is_killed(stage: &Stage, carol: &Trader) -> Outcome {
 async fn a_lien_expires(stage: &Stage) -> Outcome {
     stage.chapter("7. An abandoned lien expires")?;
     stage.step(
-        "Erin locks 1000 SALT for 10 s. Then the last relay dies, so Tidewater can drop nothing.",
+        "Erin locks 1000 SALT for 10 s, with 2 s of overtime. Then the last relay dies, so Tidewater can drop nothing.",
     )?;
     let amount = Amount::whole(1_000);
     let erin = stage.enter("Erin", amount).await?;
@@ -168,7 +168,7 @@ async fn a_lien_expires(stage: &Stage) -> Outcome {
     stage.expect("Tidewater's claim", amount, claimed).await?;
     stage.cluster.kill_all(RELAYS);
     stage.check("her free SALT", Amount::ZERO, erin.free(SALT).await?)?;
-    stage.expect("her free SALT after the expiry", amount, || erin.free(SALT)).await?;
+    stage.expect("her free SALT after the lien's end", amount, || erin.free(SALT)).await?;
     stage.check("her credit", Usd::ZERO, erin.account().await?.margin.credit)
 }
 

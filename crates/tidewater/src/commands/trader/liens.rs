@@ -26,7 +26,8 @@ pub struct Lock {
     asset: String,
     /// How much of it
     amount: Amount,
-    /// How long until whatever is left comes back to you unasked
+    /// How long until it expires, by when the venue sends back whatever is left. If the venue cannot,
+    /// it comes back by itself after a further overtime, usually 24 hours
     #[arg(long, value_name = "DURATION", default_value = "7days")]
     life: Span,
     #[command(flatten)]
@@ -173,10 +174,10 @@ async fn find(trader: &Trader, id: LienId) -> (bool, Option<LienWhereabouts>) {
     (all.margin.is_some(), all.liens.into_iter().find(|lien| lien.id == id))
 }
 
-/// Expiry is the only way out that does not need the venue.
+/// A lien's end is the only way out that does not need the venue.
 fn expiry_note(lien: Option<LienWhereabouts>) -> String {
     let note = |it: LienWhereabouts| {
-        Some(format!(" Lien {} returns by itself in {}.", it.id, show::roughly(it.time_left?)))
+        Some(format!(" Lien {} returns by itself in {}.", it.id, show::roughly(it.time_to_end?)))
     };
     lien.and_then(note).unwrap_or_default()
 }
@@ -209,10 +210,23 @@ async fn report(
         }
     };
     let remaining = remaining.unwrap_or(lien.remaining);
+    let dates = dates_of(&lien, &trader.client().deployment().protocol);
     let (id, asset) = (lien.id, labels.asset_name(lien.asset));
     let data =
         json!({ "lien": lien, "claim": claim, "returned": returned, "remaining": remaining });
-    output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}."))
+    output.show(&data, format!("Lien {id} holds {remaining} {asset}. {credit}.\n{dates}"))
+}
+
+/// A lien's expiry and its end, in words.
+fn dates_of(lien: &Lien, protocol: &wire::Protocol) -> String {
+    let (expiry, end) = (lien.expiry, lien.ends_at());
+    match protocol.span_of(expiry.until(end)) {
+        Span(0) => format!("It expires at height {expiry}, and then returns by itself."),
+        overtime => format!(
+            "It expires at height {expiry}. If the venue has not freed it, it returns by itself \
+             {overtime} later, at height {end}."
+        ),
+    }
 }
 
 /// How long a home release may take, where the command's deadline would be too short.

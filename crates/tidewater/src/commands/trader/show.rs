@@ -150,6 +150,7 @@ pub fn whereabouts(all: &Whereabouts, labels: &Labels, liens_max: usize) -> Stri
         "STAGE",
         "RENEW WITHIN",
         "EXPIRES IN",
+        "ENDS IN",
         "IN FLIGHT",
     ];
     let (mut liens, count) = (Vec::from_iter(&all.liens), all.liens.len());
@@ -194,7 +195,7 @@ pub fn table_of<const N: usize>(
     (rows.len() > 0).then(|| table(headings, rows))
 }
 
-fn lien_cells(lien: &LienWhereabouts, labels: &Labels) -> [String; 9] {
+fn lien_cells(lien: &LienWhereabouts, labels: &Labels) -> [String; 10] {
     let stale = if lien.link_fresh == Some(false) { " (link stale)" } else { "" };
     [
         lien.id.to_string(),
@@ -205,6 +206,7 @@ fn lien_cells(lien: &LienWhereabouts, labels: &Labels) -> [String; 9] {
         or_dash(lien.claim.map(|it| word(&it.stage))) + stale,
         or_dash(lien.renew_within.map(roughly)),
         or_dash(lien.time_left.map(roughly)),
+        or_dash(lien.time_to_end.map(roughly)),
         lien.in_flight.map_or("unknown".to_owned(), in_flight),
     ]
 }

@@ -362,7 +362,7 @@ impl Venue {
             let of = (owner, claim.asset, encode(&subject));
             let has_expired = match claim.expiry {
                 UNKNOWN_EXPIRY => said.iter().all(|it| it.subject != subject),
-                expiry => expiry <= height,
+                expiry => self.world.scene.end(claim.lien, expiry) <= height,
             };
             if has_expired && lien.is_none() {
                 continue;
@@ -486,7 +486,7 @@ impl Venue {
             let book = self.book(owner);
             let expired = book.claims.iter().filter(|it| {
                 (it.lien.ledger, it.asset) == (ledger, asset)
-                    && it.expiry <= height
+                    && self.world.scene.end(it.lien, it.expiry) <= height
                     && !stated.liens.contains_key(&it.lien)
             });
             let moved = gained.min(expired.map(|it| wide(it.amount)).sum());

@@ -62,7 +62,7 @@ impl Venue {
             let [low, high] = self.accepted_range(claim.asset).map(|price| {
                 wide(claim.amount).times(price).times(Rate::ONE - terms.conversion_fee)
             });
-            if claim.expiry > proven {
+            if self.world.scene.end(claim.lien, claim.expiry) > proven {
                 least -= high + Wide(2);
                 most -= if fresh { low - Wide(2) } else { ZERO };
             }
@@ -152,7 +152,9 @@ impl Venue {
         differences: &[Difference],
     ) {
         let claims = self.unexpired_claims(ledger, Height(0));
-        let expired = claims.filter(|(_, it)| it.expiry <= height || it.expiry == UNKNOWN_EXPIRY);
+        let expired = claims.filter(|(_, it)| {
+            self.world.scene.end(it.lien, it.expiry) <= height || it.expiry == UNKNOWN_EXPIRY
+        });
         let owners = Vec::from_iter(expired.map(|(owner, _)| owner));
         self.repairs.shortfalls.note_changed(differences.iter().map(|it| it.account).chain(owners));
         self.repairs.shortfalls.unrepaired.remove(&ledger);

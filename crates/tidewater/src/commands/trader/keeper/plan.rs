@@ -200,10 +200,12 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
             id,
             asset,
             expiry,
+            end: expiry,
             lien,
             claim: Some(claim),
             link_fresh,
             time_left,
+            time_to_end: time_left,
             renew_within,
             in_flight,
         }];

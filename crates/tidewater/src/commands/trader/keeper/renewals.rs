@@ -101,7 +101,7 @@ fn unread(reading: &Reading, all: &Whereabouts) -> Option<Failure> {
         return Some(Failure::new("unreachable", why));
     }
     let mut why = format!("nothing is renewed or topped up, since {cause}");
-    if let Some(last) = all.liens.iter().filter_map(|it| it.time_left).max() {
+    if let Some(last) = all.liens.iter().filter_map(|it| it.time_to_end).max() {
         why += &format!("; the last lien returns by itself in {}", show::roughly(last));
     }
     Some(Failure::new("venue_silent", why))

@@ -1,0 +1,92 @@
+//! Beginning overtime, and telling the venue of it.
+//!
+//! It begins with version 6, for expiries past all that were given before, so no earlier lien changes.
+//! The venue counts on it only once it has been told, and forgets it at a statement that lacks it.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledger::stored::{read_flag_and, write_flag_and};
+use ledger::{Context, LinkState};
+use wire::{Change, Deployment, LedgerId, Message, OVERTIME_USUAL, Overtime, Span};
+
+use crate::Collateral;
+
+/// How liens come to their end.
+#[derive(Clone, Default)]
+pub(crate) struct Endings {
+    /// Whether the last block left ended liens to return.
+    pub is_behind: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+enum Phase {
+    /// Overtime will be this long.
+    Before(Span),
+    /// The venue has been `told` if it was sent the overtime while it was known to read that.
+    Begun { overtime: Overtime, told: bool },
+}
+
+/// Every state that an earlier release stored.
+impl Default for Phase {
+    fn default() -> Self {
+        Self::Before(OVERTIME_USUAL)
+    }
+}
+
+impl BorshSerialize for Endings {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_flag_and(self.is_behind, &self.phase, writer)
+    }
+}
+
+impl BorshDeserialize for Endings {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        read_flag_and(reader).map(|(is_behind, phase)| Self { is_behind, phase })
+    }
+}
+
+impl Endings {
+    pub fn founding(deployment: &Deployment) -> Self {
+        Self { is_behind: false, phase: Phase::Before(deployment.overtime()) }
+    }
+
+    /// There is none before version 6.
+    pub fn overtime(&self) -> Option<Overtime> {
+        match self.phase {
+            Phase::Before(_) => None,
+            Phase::Begun { overtime, .. } => Some(overtime),
+        }
+    }
+}
+
+impl Collateral {
+    /// Must be called before a block makes or states any lien.
+    pub(crate) fn begin_overtime(&mut self, context: &Context) {
+        if let Phase::Before(span) = self.endings.phase
+            && context.version.has(Change::Overtime)
+        {
+            // The venue may still claim a lien that has just ended here.
+            let from = self.liens.last_end().max(context.block.height).plus(1);
+            let overtime = Overtime { from, heights: self.protocol.heights_ceil(span) };
+            self.endings.phase = Phase::Begun { overtime, told: false };
+        }
+    }
+
+    /// Tells the venue again whenever it has newly proved that it runs version 6, as after a repair.
+    pub(crate) fn announce_overtime(&mut self, context: &mut Context) {
+        if let Phase::Begun { overtime, told } = &mut self.endings.phase {
+            let was_told = std::mem::replace(told, venue_knows_overtime(context));
+            let is_open = context.peers.iter().all(|it| it.state == LinkState::Open);
+            if *told && !was_told && is_open && overtime.heights > 0 {
+                context.send(LedgerId::VENUE, Message::Overtime { overtime: *overtime });
+            }
+        }
+    }
+}
+
+/// A venue of an earlier version writes a claim off at its expiry.
+pub(crate) fn venue_knows_overtime(context: &Context) -> bool {
+    context.peer(LedgerId::VENUE).is_some_and(|it| it.version.has(Change::Overtime))
+}
