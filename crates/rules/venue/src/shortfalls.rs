@@ -87,7 +87,7 @@ impl Traders {
         let Some(id) = self.accounts.find(&account) else { return Usd::ZERO };
         let owner = self.account(shared, id);
         let raised = |AssetState { terms, pricing, .. }: &AssetState| {
-            let live = shared.links.bound(terms.ledger).proven.plus(1)..Height::NEVER;
+            let live = shared.links.first_unended(terms.ledger)..Height::NEVER;
             let (tally, _) = owner.claims.tally(id, terms.id, live);
             worth_floor(tally.claimed, pricing.accepted(), terms.conversion_fee)
         };
@@ -106,9 +106,8 @@ impl Traders {
             if context.require_open(terms.ledger).is_err() {
                 return -holding.seized_value();
             }
-            let bound = shared.links.bound(terms.ledger);
-            let [_, unlapsed, _] = shared.links.thresholds(bound.upper);
-            let live = unlapsed.max(bound.proven.plus(1))..Height::NEVER;
+            let [_, unlapsed, _] = shared.links.thresholds(shared.links.staging(terms.ledger));
+            let live = unlapsed.max(shared.links.first_unended(terms.ledger))..Height::NEVER;
             let units = owner.vouched_for(asset, owner.claims.tally(id, terms.id, live).0.claimed);
             let doubtful = holding[Phase::Overdue].seized_value + holding.sealed_cash();
             worth_floor(units, pricing.low().min(pricing.accepted()), terms.conversion_fee)

@@ -4,13 +4,13 @@
 //! An account is closed only if it is short with the prices in doubt at their better values. Value
 //! leaves it only if it is covered at the worse.
 
-use wire::{Amount, Usd};
+use wire::{Amount, Overtime, Usd};
 
 use crate::math::{mul_div_floor, worth_floor};
 use crate::scopes::{AccountMut, AccountRef};
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
-use crate::state::links::Phase;
+use crate::state::links::{Phase, Staging};
 use crate::state::permits::Excuse;
 use crate::state::stake::Exposure;
 
@@ -22,9 +22,9 @@ pub(crate) struct Standing {
     pub credit: Usd,
     /// The credit that lapsed claims would give.
     pub lapsed_credit: Usd,
-    /// The cash from unconfirmed seizures on liens that may have expired, or on sealed claims.
+    /// The cash from unconfirmed seizures on liens that may have ended, or on sealed claims.
     pub overdue: Usd,
-    /// The part of `overdue` whose liens cannot have expired yet.
+    /// The part of `overdue` whose liens cannot have ended yet.
     sealed_cash: Usd,
     /// The cash from seizures that wait for a price.
     pub provisional: Usd,
@@ -59,11 +59,6 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn equity(&self) -> Usd {
         self.credit + self.balance - self.overdue
-    }
-
-    /// The equity that views give, which the certified records also prove.
-    pub fn shown_equity(&self) -> Usd {
-        self.equity() + self.sealed_cash
     }
 
     /// The equity that liquidation goes by.
@@ -119,6 +114,12 @@ impl Standing {
     /// Without this gap, it is surely covered.
     pub fn worse_gap(&self) -> Usd {
         self.gap(self.equity() - self.credit_at_risk, self.exposure.at_risk)
+    }
+
+    /// The same, however much further the reports of its marks in doubt may go.
+    pub fn worst_gap(&self) -> Usd {
+        let loss = self.exposure.at_risk.max(self.exposure.unpriced);
+        self.gap(self.equity() - self.credit_at_risk, loss)
     }
 
     pub fn owes(&self) -> Usd {
@@ -227,6 +228,21 @@ impl AccountRef<'_> {
         standing
     }
 
+    /// The equity that views give, which the certified records also prove. Those go by expiries, so it
+    /// counts no unconfirmed seizure on a lien that is in its overtime.
+    pub(crate) fn shown_equity(&self, standing: &Standing) -> Usd {
+        let in_overtime = |holding: &Holding| {
+            let (staging, links) = (holding.staging(), &self.shared.links);
+            let [.., unended] = links.thresholds(staging);
+            let [.., unexpired] =
+                links.thresholds(Staging { overtime: Overtime::default(), ..staging });
+            self.claims.tally(self.id, holding.asset, unended..unexpired).0.seized_value
+        };
+        let waiting =
+            self.account.holdings.iter().filter(|it| it[Phase::Lapsed].seized_value > Usd::ZERO);
+        standing.equity() + standing.sealed_cash - waiting.map(in_overtime).sum()
+    }
+
     /// Units that no report has vouched for have a worse value of zero.
     #[cold]
     fn with_unreported(&self, mut standing: Standing, holding: &Holding) -> Standing {
@@ -312,12 +328,9 @@ impl AccountRef<'_> {
 
     /// Whether the lapsed claim at `place` is one of those.
     pub(crate) fn is_excused(&self, place: Place) -> bool {
-        let links = &self.shared.links;
-        match links[place.ledger].excuses {
+        match self.shared.links[place.ledger].excuses {
             Excuse::Nothing => false,
-            Excuse::Unexpired => {
-                links.phase(place.expiry, links.bound(place.ledger).upper) != Phase::Overdue
-            }
+            Excuse::Unexpired => !self.shared.may_have_ended(place),
             Excuse::All => true,
         }
     }
@@ -334,7 +347,7 @@ impl AccountRef<'_> {
         self.account.holdings.iter().filter(|it| self.link(it).is_dark()).map(lost).sum()
     }
 
-    /// Solvency at the worse values, without the liens on dark links that may have expired.
+    /// Solvency at the worse values, without the liens on dark links that may have ended.
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
         let late = |holding: &Holding| match self.link(holding).is_dark() {
             true => holding[Phase::Overdue].seized_value + holding.sealed_cash(),

@@ -25,6 +25,7 @@ impl BorshSerialize for Venue {
         } = self;
         (VERSION_MARKER, Version::V6).serialize(writer)?;
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
+        shared.links.overtimes.serialize(writer)?;
         shared.keeps_lapsed_on.serialize(writer)?;
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
@@ -42,6 +43,7 @@ impl BorshDeserialize for Venue {
         let (events, scratch) = Default::default();
         let mut venue =
             Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
+        venue.shared.links.overtimes = BorshDeserialize::deserialize_reader(reader)?;
         venue.shared.keeps_lapsed_on = BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
             BorshDeserialize::deserialize_reader(reader)?;

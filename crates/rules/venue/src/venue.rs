@@ -282,7 +282,7 @@ impl Venue {
             self.shared.links.grow(context.peers.len());
             self.grow();
         }
-        self.treasury.repairs.begin(context);
+        self.begin_statements(context);
         let was_held = self.shared.pause == Some(Pause::Restored);
         self.shared.links.advance(context, elapsed, was_held, &self.reporting.clocks);
         self.shared.forget_prices_after_outage(elapsed);

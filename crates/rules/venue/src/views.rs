@@ -75,6 +75,9 @@ impl Venue {
                 View::Statement(self.treasury.repairs.last_statement(*ledger, *skip)?)
             }
             Query::Shortfalls { after } => View::Shortfalls(self.shortfall_page(&context, *after)),
+            &Query::Overtime { ledger } if self.shared.links.ledgers().any(|it| it == ledger) => {
+                View::Overtime(self.shared.links.overtimes.of(ledger))
+            }
             Query::RepairPrices => View::RepairPrices(self.shared.repair_prices()),
             _ => return Err(Refusal::WrongLedger),
         })
@@ -91,7 +94,7 @@ impl Venue {
             cash,
             balance: standing.balance,
             credit: standing.credit - withheld,
-            equity: standing.shown_equity() - withheld,
+            equity: staged.shown_equity(&standing) - withheld,
             maintenance: exposure.maintenance,
             initial: exposure.required(),
             free: backing.available() - exposure.required(),

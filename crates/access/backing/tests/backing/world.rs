@@ -24,6 +24,7 @@ pub fn trader(number: usize) -> SecretKey {
 pub fn deployment() -> Deployment {
     let mut deployment = fixtures::deployment(2);
     deployment.protocol.seizure_window = WINDOW;
+    deployment.overtime = Some(Span::seconds(1));
     deployment.venue.reporters.truncate(1);
     deployment.venue.settlement_interval = Span::seconds(10);
     deployment

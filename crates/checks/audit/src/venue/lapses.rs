@@ -182,6 +182,7 @@ impl Venue {
             false => {
                 now.cover(book, balance, needed, Counting::Credit)
                     + self.excused_credit(book, Lean::Maybe)
+                    + self.kept_in_overtime(book)
             }
         };
         // Dust that would fetch nothing is of no use against a debt.
@@ -205,9 +206,10 @@ impl Venue {
         let book = self.book(account);
         let owed = self.provisional_cash(account) - self.world.now().standing(book).balance();
         let unconfirmed = self.unconfirmed_in_the_dark(book, Lean::Surely);
+        let kept = self.kept_in_overtime(book);
         require!(
             out,
-            owed <= book.rounding() && unconfirmed == ZERO,
+            owed <= kept + book.rounding() && unconfirmed <= kept,
             UncoveredRelease,
             "{lien} was dropped while {account} owed ${}, with ${unconfirmed} of seizures unconfirmed",
             owed.max(ZERO)
@@ -217,7 +219,7 @@ impl Venue {
         if book.has_positions()
             && (is_excused || self.has_price_in_doubt(book) || unreported > ZERO)
         {
-            let gap = self.worse_gap(book) + unreported;
+            let gap = self.worse_gap(book) + unreported - kept;
             require!(
                 out,
                 gap <= book.rounding(),

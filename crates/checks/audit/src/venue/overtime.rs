@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
+use super::account::Book;
+use super::links::Lean;
 use super::margin::{Scene, slot};
+use crate::wide::Wide;
 
 /// What each statement that is arriving has said of its ledger's overtime.
 pub type StatedOvertimes = BTreeMap<LedgerId, Overtime>;
@@ -35,6 +38,17 @@ impl Venue {
             }
             _ => {}
         }
+    }
+
+    /// The credit of an account's lapsed claims that can wait in overtime, and whose prices are not in doubt.
+    pub(super) fn kept_in_overtime(&self, book: &Book) -> Wide {
+        let now = self.world.now();
+        let kept = now.lapsed_claims(book).filter(|it| {
+            !now.is_near_end(it.lien, it.expiry)
+                && !self.is_dark(it.lien.ledger, Lean::Surely)
+                && !self.is_in_doubt(Priced::Asset { asset: it.asset }, Lean::Surely)
+        });
+        kept.map(|it| now.after_haircut(it.asset, it.amount)).sum()
     }
 
     pub(super) fn set_overtime(&mut self, ledger: LedgerId, overtime: Overtime) {

@@ -26,9 +26,14 @@ struct Chaos {
 
 impl Chaos {
     fn found(seed: u64, version: Version) -> Self {
+        Self::with_overtime(seed, version, Span(0))
+    }
+
+    fn with_overtime(seed: u64, version: Version, overtime: Span) -> Self {
         let traders = (0..8).map(|index| trader(&index.to_string())).collect();
-        let world =
-            World::found_with(version, |it| it.venue.settlement_interval = Span::seconds(9));
+        let world = World::found_with(version, |it| {
+            (it.venue.settlement_interval, it.overtime) = (Span::seconds(9), Some(overtime));
+        });
         Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![], firms: vec![] }
     }
 
@@ -432,6 +437,29 @@ fn random_histories_are_clean_while_only_some_ledgers_run_version_5() {
         match seed % 2 {
             0 => audit_mixed(seed, chaos, Version::V5, &[VENUE], &[FIRST, SECOND]),
             _ => audit_mixed(seed, chaos, Version::V5, &[FIRST, SECOND], &[VENUE]),
+        }
+    });
+}
+
+/// Some faults outlast the shorter overtime, and none the longer.
+fn overtime_of(seed: u64) -> Span {
+    [Span::seconds(6), OVERTIME_USUAL][seed as usize / 2 % 2]
+}
+
+#[test]
+fn random_histories_are_clean_in_overtime_through_restores_and_repairs() {
+    audit_seeds(|seed| {
+        audit_disasters(seed, &mut Chaos::with_overtime(seed, Version::CURRENT, overtime_of(seed)))
+    });
+}
+
+#[test]
+fn random_histories_are_clean_while_only_some_ledgers_have_overtime() {
+    audit_seeds(|seed| {
+        let chaos = &mut Chaos::with_overtime(seed, Version::V5, overtime_of(seed));
+        match seed % 2 {
+            0 => audit_mixed(seed, chaos, Version::V6, &[VENUE], &[FIRST, SECOND]),
+            _ => audit_mixed(seed, chaos, Version::V6, &[FIRST, SECOND], &[VENUE]),
         }
     });
 }

@@ -1,6 +1,6 @@
 //! Liens, balances and the pool.
 
-use fixtures::{deployment, key};
+use fixtures::key;
 use rand::{RngExt, SeedableRng};
 use tidewater_collateral::LIENS_PER_OWNER_MAX;
 use wire::*;
@@ -168,7 +168,7 @@ fn a_refused_command_changes_nothing_and_leaves_nothing_provable() {
 
 #[test]
 fn a_backlog_stops_locks_and_releases_but_not_top_ups_extensions_or_replies() {
-    let mut deployment = deployment(1);
+    let mut deployment = terms();
     // The ledger's version waits too.
     deployment.protocol.backlog_max = 3;
     let mut world = World::of(&deployment);

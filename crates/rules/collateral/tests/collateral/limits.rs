@@ -178,7 +178,7 @@ fn passing_funds_to_new_keys_earns_no_more_commands() {
 
 #[test]
 fn small_changes_cannot_grow_a_backlog_and_a_rescue_still_passes() {
-    let mut deployment = deployment(1);
+    let mut deployment = terms();
     deployment.protocol.backlog_max = 100;
     let mut world = World::of(&deployment);
     let (alice, lien, other) = (world.alice.clone(), world.lock(100, HOUR), world.lock(100, HOUR));
@@ -202,7 +202,7 @@ fn small_changes_cannot_grow_a_backlog_and_a_rescue_still_passes() {
 
 #[test]
 fn version_1_blocks_know_none_of_these_bounds() {
-    let mut deployment = deployment(1);
+    let mut deployment = terms();
     deployment.protocol.backlog_max = 1;
     let (asset, [minted, free, locked, pool]) = (deployment.assets[0].clone(), [Amount::ZERO; 4]);
     let supplies = vec![(USD, Supply { asset, minted, free, locked, pool })];

@@ -47,7 +47,7 @@ impl World {
 
 #[test]
 fn a_receipt_gives_the_expiry_and_the_end() {
-    let mut world = World::new();
+    let mut world = World::of(&deployment(2));
     let Ok(Done::Lien { lien }) =
         world.ask(Action::Lock { asset: USD, amount: usd(1), life: HOUR })
     else {
@@ -58,7 +58,7 @@ fn a_receipt_gives_the_expiry_and_the_end() {
 
 #[test]
 fn a_lien_can_be_seized_and_dropped_until_its_end_and_then_returns() {
-    let mut world = World::new();
+    let mut world = World::of(&deployment(2));
     let lien = world.lock(300, HOUR);
     world.home.now.height = Height(36_000 + DAY - 1);
     let messages = [seize(1, lien, 100), Message::Drop { lien, amount: usd(50) }];
@@ -71,7 +71,7 @@ fn a_lien_can_be_seized_and_dropped_until_its_end_and_then_returns() {
 
 #[test]
 fn a_lien_in_overtime_is_extended_only_if_the_venue_still_claims_it() {
-    let mut world = World::new();
+    let mut world = World::of(&deployment(2));
     world.venue.version = Version::V5;
     let lien = world.lock(300, HOUR);
     world.exchange();

@@ -31,9 +31,14 @@ pub fn mint(to: Key, amount: Amount) -> Action {
     Action::Mint { asset: USD, grants: vec![Grant { to, amount }] }
 }
 
+/// Its liens end as they expire. `overtime.rs` has the others.
+pub fn terms() -> Deployment {
+    Deployment { overtime: Some(Span(0)), ..deployment(2) }
+}
+
 impl World {
     pub fn new() -> Self {
-        Self::of(&deployment(2))
+        Self::of(&terms())
     }
 
     pub fn of(deployment: &Deployment) -> Self {

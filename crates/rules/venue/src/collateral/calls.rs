@@ -71,8 +71,8 @@ impl Custody<'_> {
             return;
         }
         let standing = self.account_mut(id).current_standing();
-        let upper = self.shared.links.bound(self.shared.listings[asset].terms.ledger).upper;
-        let [backing, ..] = self.shared.links.thresholds(upper);
+        let staging = self.shared.links.staging(self.shared.listings[asset].terms.ledger);
+        let [backing, ..] = self.shared.links.thresholds(staging);
         let mut plan = Plan::new(standing.sure_debt(), SeizureReason::PoolShort);
         for (place, claimed) in self.traders.claims.of(id, asset, backing..) {
             if plan.is_complete() || missing == Amount::ZERO || !budget.step() {

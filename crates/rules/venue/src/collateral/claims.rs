@@ -9,6 +9,7 @@ use crate::parts::Shared;
 use crate::scopes::AccountRef;
 use crate::state::claims::{Claimed, Place};
 use crate::state::holding::{Holdings, Tally, retally};
+use crate::state::links::Phase;
 use crate::state::listings::AssetState;
 
 impl Shared {
@@ -30,12 +31,21 @@ impl Shared {
         added: Tally,
         removed: Tally,
     ) {
-        let upper = self.links.bound(place.ledger).upper;
-        retally(holdings, (place.asset, place.expiry), (upper, &self.links), added, removed);
+        let staging = self.links.staging(place.ledger);
+        retally(holdings, (place.asset, place.expiry), (staging, &self.links), added, removed);
     }
 
-    pub(crate) fn may_have_expired(&self, place: Place) -> bool {
-        self.links.estimate(place.ledger).is_some_and(|upper| place.expiry <= upper)
+    pub(crate) fn may_have_ended(&self, place: Place) -> bool {
+        self.phase(place) == Phase::Overdue
+    }
+
+    /// Whether the lien at `place` may end within a seizure window.
+    pub(crate) fn is_ending(&self, place: Place) -> bool {
+        place.expiry < self.links.ending_below(self.links.staging(place.ledger))
+    }
+
+    pub(crate) fn phase(&self, place: Place) -> Phase {
+        self.links.phase(place.expiry, self.links.staging(place.ledger))
     }
 
     pub(crate) fn claim_view(&self, place: Place, amount: Amount) -> wire::Claim {

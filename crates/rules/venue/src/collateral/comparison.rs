@@ -24,7 +24,7 @@ pub(super) struct Comparison {
     /// Whether the venue has a price for all that differs.
     pub is_valued: bool,
     pub cuts: Vec<Cut>,
-    /// The claims whose liens have expired, which are left to be written off as usual.
+    /// The claims whose liens have ended, which are left to be written off as usual.
     pub expired: Vec<(Place, Amount)>,
     /// For each lien that holds more than its claim, how much of that the venue was counting for its
     /// owner already. Those units need no room under the cap.
@@ -172,7 +172,7 @@ impl Custody<'_> {
             let lien = stated.liens.get(&serial);
             let lien = lien.filter(|it| (it.owner, it.asset) == (account, asset));
             // A stated lien is live, even if this venue has forgotten the extension that kept it so.
-            if place.expiry <= height && lien.is_none() {
+            if place.expiry <= self.shared.links.ended_by(ledger, height) && lien.is_none() {
                 comparison.expired.push((place, self.traders.claims.amount(&place)));
                 continue;
             }

@@ -34,7 +34,7 @@ impl AccountRef<'_> {
         let (reported, fee) =
             (self.shared.expected_low(&listed.pricing), listed.terms.conversion_fee);
         let needed = amount_ceil((sale.raised - rounding).max(Usd::ZERO), reported, fee);
-        let unexpired = self.shared.links.seen(listed.terms.ledger).plus(1);
+        let unexpired = self.shared.links.first_seizable(listed.terms.ledger);
         if needed <= sale.units || holding.sealed_below() <= unexpired {
             return None;
         }

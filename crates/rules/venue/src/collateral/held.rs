@@ -1,6 +1,6 @@
 //! Seizing at a price that is in doubt.
 //!
-//! The venue must take units before their lien expires, but it need not price them then. So such a
+//! The venue must take units before their lien ends, but it need not price them then. So such a
 //! seizure is *provisional*. It pays at the old price, and its cash backs no new risk, release or
 //! payout. If a fall has been reported, a second seizure takes what more it would need at the reported
 //! price, and those units are held for their owner.
@@ -91,7 +91,7 @@ impl AccountRef<'_> {
         seal.below = holding.sealed_below();
         let seizures = self.claims.seizures_of(self.id, holding.asset, ..).take(MATCHED_MAX);
         for (place, it) in seizures.filter(|it| self.claims.rare().provisional.includes(it.1.id)) {
-            let phase = self.shared.links.phase(place.expiry, holding.staged_at);
+            let phase = self.shared.links.phase(place.expiry, holding.staging());
             tallies[phase as usize].seized_value += it.value;
             if self.was_sealed_for(place, &it) {
                 seal.add(place.expiry, &it, phase == Phase::Overdue);

@@ -211,8 +211,7 @@ impl AccountRef<'_> {
 
     /// The most of the asset at `place` that can go at a cost of at most `spare` in credit.
     fn spare_amount(&self, holdings: &[Holding], place: Place, spare: Usd) -> Amount {
-        let phase =
-            self.shared.links.phase(place.expiry, self.shared.links.bound(place.ledger).upper);
+        let phase = self.shared.phase(place);
         let holding = holdings.iter().find(|it| it.asset == place.asset && self.backs_new_risk(it));
         let Some(holding) = holding.filter(|_| phase == Phase::Backing) else {
             return Amount(u64::MAX);

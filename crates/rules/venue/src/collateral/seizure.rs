@@ -75,7 +75,7 @@ struct Priority {
     price_in_doubt: bool,
     is_sealed: bool,
     link_is_dark: bool,
-    may_have_expired: bool,
+    may_have_ended: bool,
     /// Whether it is far enough from expiry to wait behind the asset that its owner wants seized first.
     waits: bool,
     /// Heights of different ledgers compare only as the time that is left. It is negated for a sealed
@@ -84,7 +84,7 @@ struct Priority {
 }
 
 impl Shared {
-    /// Whether a lapsed claim may be seized although the price `of` something is in doubt.
+    /// Whether an ending claim may be seized although the price `of` something is in doubt.
     pub(crate) fn may_seize_without(&self, of: Priced) -> bool {
         self.permits().seize_unpriced && !self.awaited_prices.contains(of)
     }
@@ -150,32 +150,34 @@ impl AccountRef<'_> {
     fn seizable(&self, holding: &Holding) -> Option<[RangeInclusive<Height>; 2]> {
         let asset = self.asset(holding);
         let ledger = asset.terms.ledger;
-        let (upper, _) = self.shared.links.estimate(ledger).zip(asset.pricing.known_price())?;
-        let [_, unlapsed, sure] = self.shared.links.thresholds(Some(upper));
+        let (links, staging) = (&self.shared.links, self.shared.links.staging(ledger));
+        staging.upper.and(asset.pricing.known_price())?;
+        let [.., sure] = links.thresholds(staging);
         let priced = Priced::Asset { asset: holding.asset };
         let end = match asset.pricing.in_doubt() {
             false => Height(u64::MAX),
             true if !self.shared.may_seize_without(priced) => return None,
             // Operators have until the last seizure to confirm a fall.
             true if self.shared.expects_a_fall(asset) => return None,
-            // A lapsed claim cannot wait for a better price.
-            true => Height(unlapsed.0 - 1),
+            // An ending claim cannot wait for a better price.
+            true => Height(links.ending_below(staging).0 - 1),
         };
-        let unexpired = self.shared.links.seen(ledger).plus(1);
+        let unexpired = links.first_seizable(ledger);
         Some([sure.max(unexpired)..=end, unexpired..=Height(sure.0 - 1)])
     }
 
     fn priority(&self, place: Place) -> Priority {
         let upper = self.shared.links.estimate(place.ledger).unwrap_or_default();
-        let life = i128::from(place.expiry.0) - i128::from(upper.0);
+        let end = self.shared.links.overtimes.of(place.ledger).end(place.expiry);
+        let life = i128::from(end.0) - i128::from(upper.0);
         let price_in_doubt = self.shared.listings[place.asset].pricing.in_doubt();
         let link_is_dark = self.shared.links[place.ledger].is_dark();
         let waits = self.account.preferences().seize_first.is_some_and(|it| it != place.asset)
             && self.shared.links.stage(place.ledger, place.expiry) == wire::Stage::Backing;
         let is_sealed = self.is_sealed(place);
-        let may_have_expired = life <= 0 && (is_sealed || !self.shared.is_retiring(place.ledger));
+        let may_have_ended = life <= 0 && (is_sealed || !self.shared.is_retiring(place.ledger));
         let life = if is_sealed { -life } else { life };
-        Priority { price_in_doubt, is_sealed, link_is_dark, may_have_expired, waits, life }
+        Priority { price_in_doubt, is_sealed, link_is_dark, may_have_ended, waits, life }
     }
 
     /// Whether a holding has units that may pay.
@@ -336,8 +338,7 @@ impl AccountMut<'_> {
         };
         // Its cash has counted since it was issued, unless its lien has lapsed. So most results
         // change no standing, and valuing the account would be most of their cost.
-        let phase =
-            self.shared.links.phase(place.expiry, self.shared.links.bound(place.ledger).upper);
+        let phase = self.shared.phase(place);
         let may_empty = self.account.positions().is_empty();
         let has_counted = phase == Phase::Backing && !self.read().was_sealed_for(place, &seizure);
         match executed && has_counted && !may_empty {

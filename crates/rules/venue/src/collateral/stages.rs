@@ -18,6 +18,7 @@ use crate::state::account::AccountId;
 use crate::state::calendar::Date;
 use crate::state::claims::{Place, SUMMED_FROM};
 use crate::state::holding::Holding;
+use crate::state::links::Staging;
 use crate::state::listings::AssetState;
 use crate::state::totals::AssetTotals;
 
@@ -26,7 +27,7 @@ type Cursor = Date;
 
 /// What each ledger's liens are searched for, most urgent first.
 const LINES: usize = 5;
-const EXPIRED: usize = 2;
+const ENDED: usize = 2;
 /// Adding up an account's claims at this many expiries takes about as long as one fill.
 const SUMMED_PER_STEP: usize = 64;
 
@@ -51,12 +52,12 @@ impl Ageing {
 }
 
 impl AccountMut<'_> {
-    /// Makes sure that a new claim will be written off, even if it has expired already.
+    /// Makes sure that a new claim will be written off, even if its lien has ended already.
     pub(super) fn have_aged(&mut self, place: Place) {
         let (ledger, date) = (place.ledger.index() - 1, (place.expiry, place.serial));
-        if date < self.queues.ageing.cursors[ledger][EXPIRED] {
+        if date < self.queues.ageing.cursors[ledger][ENDED] {
             self.note(move |queues, _| {
-                let cursor = &mut queues.ageing.cursors[ledger][EXPIRED];
+                let cursor = &mut queues.ageing.cursors[ledger][ENDED];
                 *cursor = (*cursor).min(date);
             });
         }
@@ -96,13 +97,13 @@ impl AccountRef<'_> {
     }
 
     #[inline]
-    fn upper_for(&self, holding: &Holding) -> Option<Height> {
-        self.shared.links.bound(self.asset(holding).terms.ledger).upper
+    fn staging_for(&self, holding: &Holding) -> Staging {
+        self.shared.links.staging(self.asset(holding).terms.ledger)
     }
 
     #[inline]
     fn is_staged(&self, holding: &Holding) -> bool {
-        holding.is_staged_for(self.upper_for(holding), &self.shared.links)
+        holding.is_staged_for(self.staging_for(holding), &self.shared.links)
     }
 
     #[inline]
@@ -122,9 +123,9 @@ impl AccountRef<'_> {
     }
 
     fn restage_holding(&self, holding: &mut Holding) -> usize {
-        let (asset, upper) = (holding.asset, self.upper_for(holding));
-        let (old, new) =
-            (self.shared.links.thresholds(holding.staged_at), self.shared.links.thresholds(upper));
+        let (asset, staging, links) =
+            (holding.asset, self.staging_for(holding), &self.shared.links);
+        let (old, new) = (links.thresholds(holding.staging()), links.thresholds(staging));
         let (mut tallies, mut summed) = (holding.tallies(), 0);
         let rising = (0..3).filter(|&line| new[line] > old[line]);
         for line in rising.chain((0..3).rev().filter(|&line| new[line] <= old[line])) {
@@ -138,9 +139,9 @@ impl AccountRef<'_> {
         }
         holding.set_tallies(tallies);
         if let Some(seal) = holding.seal_mut() {
-            seal.restage(old, new);
+            seal.restage(old, new, links.ending_below(staging));
         }
-        holding.staged_at = upper;
+        holding.set_staging(staging);
         let claim = self.claims.of(self.id, asset, ..).next().map(|(place, _)| place.expiry);
         let seizure =
             self.claims.seizures_of(self.id, asset, ..).next().map(|(place, _)| place.expiry);
@@ -173,10 +174,11 @@ impl Custody<'_> {
         }
     }
 
-    /// At least what the claims would fetch that are proven expired, and not written off yet.
+    /// At least what the claims would fetch whose liens are proven to have ended, and not written off yet.
     pub(crate) fn awaiting_write_off(&self) -> Usd {
         let expired = |(asset, totals): (&AssetState, &AssetTotals)| {
-            asset.fetch(totals.expiries.by(self.shared.links.bound(asset.terms.ledger).proven))
+            let (links, ledger) = (&self.shared.links, asset.terms.ledger);
+            asset.fetch(totals.expiries.by(links.ended_by(ledger, links.bound(ledger).proven)))
         };
         if self.traders.queues.ageing.behind {
             self.treasury.listed(self.shared).map(expired).sum()
@@ -185,12 +187,12 @@ impl Custody<'_> {
         }
     }
 
-    /// The expiries below which liens are lapsed, overdue, expired, expiring, and not pending.
+    /// The expiries below which liens are lapsed, overdue, ended, expiring, and not pending.
     fn ageing_targets(&self, ledger: LedgerId) -> [Height; LINES] {
-        let bound = self.shared.links.bound(ledger);
-        let [expiring, lapsed, overdue] = self.shared.links.thresholds(bound.upper);
-        let known = Height(if bound.upper.is_some() { u64::MAX } else { 0 });
-        [lapsed, overdue, bound.proven.plus(1), expiring, known]
+        let links = &self.shared.links;
+        let [expiring, lapsed, overdue] = links.thresholds(links.staging(ledger));
+        let known = Height(if links.bound(ledger).upper.is_some() { u64::MAX } else { 0 });
+        [lapsed, overdue, links.first_unended(ledger), expiring, known]
     }
 
     fn age_toward(
@@ -273,7 +275,7 @@ impl AccountMut<'_> {
     /// The account must be staged.
     fn age_claim(&mut self, context: &mut Context, journal: &mut Journal, place: Place) {
         let Some(claimed) = self.claims.get(&place) else { return };
-        if place.expiry <= self.shared.links.bound(place.ledger).proven {
+        if place.expiry < self.shared.links.first_unended(place.ledger) {
             self.count_write_off(journal, place.asset, claimed.amount);
             self.change(|owner| {
                 owner.cut_claim(context, journal, place, claimed.amount, ClaimChange::WrittenOff);

@@ -166,6 +166,11 @@ impl Repairs {
 }
 
 impl Venue {
+    pub(crate) fn begin_statements(&mut self, context: &Context) {
+        self.treasury.repairs.begin(context);
+        context.repairs.iter().for_each(|it| self.shared.links.overtimes.begin_statement(it.peer));
+    }
+
     /// Remembers the held units that `events` send back, so that a repair can send them again.
     pub(crate) fn note_returns(&mut self, events: &[Event]) {
         for event in events {
@@ -185,16 +190,19 @@ impl Venue {
         }
     }
 
-    /// Takes a message that concerns a repair or arrives during one, and says whether it did.
+    /// Takes a message that concerns a repair or the link's overtime, or arrives during a repair, and says whether it did.
     pub(crate) fn collect_statement(
         &mut self,
         context: &mut Context,
         source: LedgerId,
         message: &Message,
     ) -> bool {
-        let books = self.treasury.repairs.of(source);
+        let (books, overtimes) =
+            (self.treasury.repairs.of(source), &mut self.shared.links.overtimes);
         match (message, &mut books.arriving) {
             (Message::CountSeizures, _) => books.skips_seizures = false,
+            (&Message::Overtime { overtime }, None) => overtimes.announce(source, overtime),
+            (&Message::Overtime { overtime }, Some(_)) => overtimes.state(source, overtime),
             (_, None) | (Message::SeizureResult { .. }, _) => return false,
             (&Message::StatedLien { lien, owner, asset, remaining, expiry }, Some(stated))
                 if lien.ledger == source =>
@@ -222,6 +230,7 @@ impl Venue {
             }
             (&Message::StatementEnd { height }, Some(stated)) => {
                 let stated = std::mem::take(stated);
+                overtimes.end_statement(source);
                 if context.peer(source).is_some_and(|it| it.state == LinkState::Restating) {
                     self.end_statement(context, source, stated, height);
                     self.treasury.repairs.note_applied_epochs(context);

@@ -6,7 +6,7 @@
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use wire::{FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
+use wire::{Amount, FillKind, FinePrice, MICRO, MarketId, Side, Size, Usd};
 
 use super::backstop::{Cause, Closing};
 use crate::budget::Budget;
@@ -266,13 +266,13 @@ impl AccountRef<'_> {
         mul_div_floor(ratio, standing.exposure.notional.0, standing.equity().0.max(1))
     }
 
-    /// The loss that is not seized until the sweep ends, since deleveraging may yet undo it. A lapsed
+    /// The loss that is not seized until the sweep ends, since deleveraging may yet undo it. An ending
     /// claim cannot wait.
     ///
     /// A bankrupt account pays what it has lost up to the anchors, which never go back. That must take
     /// half of its claims or more, or every step of the anchors would cost a seizure.
     pub(super) fn unsettled_loss(&self, standing: &Standing) -> Usd {
-        if standing.has_lapsed {
+        if self.account.holdings.iter().any(|it| self.ending_claims(it) > Amount::ZERO) {
             return Usd::ZERO;
         }
         let loss = |gain: Usd| (-gain).max(Usd::ZERO);

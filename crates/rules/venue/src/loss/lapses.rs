@@ -12,6 +12,7 @@ use crate::math::{magnitude, mul_div_ceil, mul_div_floor};
 use crate::scopes::{AccountRef, Custody};
 use crate::standing::Standing;
 use crate::state::account::AccountId;
+use crate::state::claims::Place;
 use crate::state::holding::Holding;
 use crate::state::permits::Excuse;
 use crate::state::stake::Position;
@@ -60,7 +61,7 @@ impl AccountRef<'_> {
         Size((lots * lot) as i64)
     }
 
-    /// Whether its lapsed claims have paid for all that rests on them, and are now to be sealed.
+    /// Whether its ending claims have paid for all that rests on them, and are now to be sealed.
     pub(super) fn has_served_lapse(&self, standing: &Standing) -> bool {
         let permits = self.shared.permits();
         let has_open_position =
@@ -84,7 +85,7 @@ impl AccountRef<'_> {
     }
 
     /// Whether neither a grace nor a repair's shortfall keeps the lapsed claims of `holding`.
-    fn may_send_home(&self, holding: &Holding) -> bool {
+    pub(super) fn may_send_home(&self, holding: &Holding) -> bool {
         self.link(holding).excuses == Excuse::Nothing && !self.is_kept(holding)
     }
 
@@ -92,13 +93,13 @@ impl AccountRef<'_> {
         self.shared.keeps_lapsed_on.contains(&self.asset(holding).terms.ledger)
     }
 
-    /// Whether a lapse makes the account's debt due. Sealed claims that stay while withdrawals are
-    /// held do not, if it can surely do without them.
+    /// Whether a lapse makes the account's debt due. Claims that stay while withdrawals are held do not,
+    /// if it can surely do without them, and they are sealed or have overtime left.
     pub(super) fn lapse_calls_debt(&self, standing: &Standing) -> bool {
         let is_idle = |it: &Holding| {
             self.doubtful_cash(it) <= Usd::ZERO
                 && (it.lapsed() == Amount::ZERO
-                    || self.is_kept(it) && it.lapsed() <= self.sealed_claims(it))
+                    || self.is_kept(it) && self.ending_claims(it) <= self.sealed_claims(it))
         };
         standing.has_lapsed
             && (standing.in_breach()
@@ -109,6 +110,25 @@ impl AccountRef<'_> {
 
     /// Whether an account that needs nothing closed has lapsed claims that it can do without.
     pub(super) fn can_drop_lapsed(&self, standing: &Standing) -> bool {
+        self.can_drop_all_lapsed(standing) || self.spare_in_overtime(standing).is_some()
+    }
+
+    /// At most `count` of those, each with the amount that can go.
+    fn to_drop(&self, count: usize) -> Vec<(Place, Amount)> {
+        let (standing, links) = (self.last_standing(), &self.shared.links);
+        if !self.can_drop_all_lapsed(&standing) {
+            return self.spare_in_overtime(&standing).into_iter().flatten().take(count).collect();
+        }
+        let lapsed = |holding: &Holding| {
+            let ledger = self.asset(holding).terms.ledger;
+            let [_, unlapsed, _] = links.thresholds(links.staging(ledger));
+            self.claims.of(self.id, holding.asset, links.first_unended(ledger)..unlapsed)
+        };
+        let free = self.account.holdings.iter().filter(|it| self.may_send_home(it));
+        free.flat_map(lapsed).take(count).collect()
+    }
+
+    fn can_drop_all_lapsed(&self, standing: &Standing) -> bool {
         let is_droppable = |it: &Holding| it.lapsed() > Amount::ZERO && self.may_send_home(it);
         if !standing.has_lapsed || !self.account.holdings.iter().any(is_droppable) {
             return false;
@@ -131,16 +151,7 @@ impl Custody<'_> {
         id: AccountId,
         budget: &mut Budget,
     ) {
-        let (owner, links) = (self.account(id), &self.shared.links);
-        let lapsed: Vec<_> = (owner.account.holdings.iter())
-            .filter(|holding| owner.may_send_home(holding))
-            .flat_map(|holding| {
-                let bound = links.bound(owner.asset(holding).terms.ledger);
-                let [_, unlapsed, _] = links.thresholds(bound.upper);
-                owner.claims.of(id, holding.asset, bound.proven.plus(1)..unlapsed)
-            })
-            .take(budget.left())
-            .collect();
+        let lapsed = self.account(id).to_drop(budget.left());
         budget.spend(lapsed.len());
         if !lapsed.is_empty() {
             self.change(id, |owner, treasury| {

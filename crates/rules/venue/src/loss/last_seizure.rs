@@ -1,6 +1,8 @@
-//! The last seizure. A lien expires without the venue's consent, so as a claim lapses it also pays
-//! for all that is still unsure, while the seizure has a whole window to land. The proceeds are its
-//! owner's cash. A grace puts that off for up to half a window.
+//! The last seizure, for doubts and outages that outlast a lien's overtime, and for liens that have none.
+//!
+//! A lien ends without the venue's consent. So a window before that, while a seizure still has time to land,
+//! its claim pays for all that is unsure. The proceeds are its owner's cash. A grace puts that off for up to
+//! half a window.
 
 use std::ops::RangeInclusive;
 
@@ -100,7 +102,7 @@ impl AccountRef<'_> {
             true => self.left_for_claims_in_doubt(standing, place, value),
         };
         // Whatever debt rests on a claim must be paid before it is sealed.
-        let is_relied_on = !self.is_sealed(place) && !self.shared.may_have_expired(place);
+        let is_relied_on = !self.is_sealed(place) && !self.shared.may_have_ended(place);
         let debt =
             if self.lapse_calls_debt(standing) { lack.debt } else { lack.debt.min(Usd::ZERO) };
         let lack = Lack {
@@ -135,9 +137,9 @@ impl AccountRef<'_> {
     /// The cash from earlier seizures that may yet be taken back, and that `payer` must stand in for.
     /// What it raises is surplus cash, which offsets this. So each link pays a debt at most once.
     fn cash_to_replace(&self, Payer { holding, place, .. }: Payer, is_relied_on: bool) -> Usd {
-        let (link, may_have_expired) = (self.link(holding), self.shared.may_have_expired(place));
+        let (link, may_have_ended) = (self.link(holding), self.shared.may_have_ended(place));
         // A dark link may only be slow. But just after an outage, none has had time to answer.
-        let may_arrive = !link.is_dark() || !may_have_expired && link.excuses != Excuse::All;
+        let may_arrive = !link.is_dark() || !may_have_ended && link.excuses != Excuse::All;
         let may_arrive = may_arrive && !self.is_about_to_go_home(place);
         let maybe_late = |it: &Holding| {
             let is_elsewhere = self.asset(it).terms.ledger != place.ledger;
@@ -201,15 +203,16 @@ impl AccountRef<'_> {
         Lack { debt: -standing.balance - live, margin }.plus(-lapsed)
     }
 
-    /// The expiries of the claims whose last seizure is due, and that are not known to have expired.
+    /// The expiries of the claims whose last seizure is due, and that are not known to have ended.
     fn last_expiries(&self, holding: &Holding) -> Option<[RangeInclusive<Height>; 2]> {
         let (asset, links) = (self.asset(holding), &self.shared.links);
         let upper = asset.pricing.known_price().and(links.estimate(asset.terms.ledger))?;
-        let is_due_at_lapse = self.link(holding).excuses == Excuse::Nothing;
-        let lead = links.protocol.window() / if is_due_at_lapse { 1 } else { 2 };
-        let unexpired = links.seen(asset.terms.ledger).plus(1);
-        let (overdue, sure) = (unexpired..=upper, upper.plus(1).max(unexpired)..=upper.plus(lead));
-        Some([sure, overdue])
+        let is_due_at_once = self.link(holding).excuses == Excuse::Nothing;
+        let lead = links.protocol.window() / if is_due_at_once { 1 } else { 2 };
+        let [overdue, due] =
+            [upper, upper.plus(lead)].map(|it| links.ended_by(asset.terms.ledger, it));
+        let first = links.first_seizable(asset.terms.ledger);
+        Some([overdue.plus(1).max(first)..=due, first..=overdue])
     }
 
     fn margin_to_keep(&self, standing: &Standing, value: Valuation) -> Option<Usd> {

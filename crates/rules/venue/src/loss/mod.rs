@@ -14,6 +14,7 @@ mod last_seizure;
 pub(crate) mod liquidation;
 mod margin_calls;
 mod margin_to_free;
+mod overtime;
 pub(crate) mod proceeds;
 pub(crate) mod review;
 mod rounds;

@@ -4,10 +4,10 @@ use std::io;
 use std::ops::{AddAssign, Index, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Amount, AssetId, Height, Seizure, Usd};
+use wire::{Amount, AssetId, Height, Overtime, Seizure, Usd};
 
 use super::collections::Inline;
-use super::links::{Links, Phase};
+use super::links::{Links, Phase, Staging};
 use super::seal::Seal;
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,27 +39,37 @@ pub(crate) struct Holding {
 struct Later {
     tallies: [Tally; 3],
     seal: Seal,
+    /// The overtime that they are right for.
+    overtime: Overtime,
 }
 
-/// A tag says whether the tallies follow, and whether a seal follows them.
+/// A tag says which follow of the tallies, the seal and the overtime.
 fn write_later<W: io::Write>(later: &Option<Box<Later>>, writer: &mut W) -> io::Result<()> {
-    match later.as_deref() {
-        None => 0_u8.serialize(writer),
-        Some(Later { tallies, seal }) if *seal == Seal::default() => {
-            (1_u8, tallies).serialize(writer)
-        }
-        Some(Later { tallies, seal }) => (2_u8, tallies, seal).serialize(writer),
+    let Some(Later { tallies, seal, overtime }) = later.as_deref() else {
+        return 0_u8.serialize(writer);
+    };
+    if *overtime != Overtime::default() {
+        (3_u8, tallies, seal, overtime).serialize(writer)
+    } else if *seal != Seal::default() {
+        (2_u8, tallies, seal).serialize(writer)
+    } else {
+        (1_u8, tallies).serialize(writer)
     }
 }
 
 fn read_later<R: io::Read>(reader: &mut R) -> io::Result<Option<Box<Later>>> {
-    let (tallies, seal) = match u8::deserialize_reader(reader)? {
+    let mut later = Later::default();
+    match u8::deserialize_reader(reader)? {
         0 => return Ok(None),
-        1 => (BorshDeserialize::deserialize_reader(reader)?, Seal::default()),
-        2 => BorshDeserialize::deserialize_reader(reader)?,
+        1 => later.tallies = BorshDeserialize::deserialize_reader(reader)?,
+        2 => (later.tallies, later.seal) = BorshDeserialize::deserialize_reader(reader)?,
+        3 => {
+            (later.tallies, later.seal, later.overtime) =
+                BorshDeserialize::deserialize_reader(reader)?
+        }
         _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "a holding has no such form")),
     };
-    Ok(Some(Box::new(Later { tallies, seal })))
+    Ok(Some(Box::new(later)))
 }
 
 /// An account's holdings, in order of asset. Most accounts have one or two.
@@ -118,6 +128,20 @@ impl Holding {
         }
     }
 
+    /// What its tallies are right for. No overtime matters while all its liens back new risk.
+    pub fn staging(&self) -> Staging {
+        let overtime = self.later.as_ref().map(|it| it.overtime).unwrap_or_default();
+        Staging { upper: self.staged_at, overtime }
+    }
+
+    /// Must be called after its tallies are set.
+    pub fn set_staging(&mut self, Staging { upper, overtime }: Staging) {
+        self.staged_at = upper;
+        if let Some(later) = &mut self.later {
+            later.overtime = overtime;
+        }
+    }
+
     /// There is none while all its liens back new risk.
     pub fn seal(&self) -> Option<&Seal> {
         self.later.as_ref().map(|it| &it.seal)
@@ -132,7 +156,7 @@ impl Holding {
         self.seal().map_or(Height(0), |it| it.below)
     }
 
-    /// The unconfirmed cash from sealed claims whose liens cannot have expired yet.
+    /// The unconfirmed cash from sealed claims whose liens cannot have ended yet.
     #[inline]
     pub fn sealed_cash(&self) -> Usd {
         self.seal().map_or(Usd::ZERO, |it| it.cash - it.overdue_cash)
@@ -165,21 +189,23 @@ impl Holding {
         later.fold(self.backing.seized_value, |sum, tally| sum + tally.seized_value)
     }
 
-    /// Whether the tallies are right for `upper` too. Usually every lien is far from expiry.
+    /// Whether the tallies are right for `staging` too. Usually every lien is far from expiry.
     #[inline]
-    pub fn is_staged_for(&self, upper: Option<Height>, links: &Links) -> bool {
-        self.staged_at == upper
+    pub fn is_staged_for(&self, staging: Staging, links: &Links) -> bool {
+        let Staging { upper, overtime } = staging;
+        self.staged_at == upper && self.later.as_ref().is_none_or(|it| it.overtime == overtime)
             || (self.staged_at.is_some() && upper.is_some())
-                && self.soonest >= links.thresholds(upper.max(self.staged_at))[0]
+                && self.soonest
+                    >= links.thresholds(Staging { upper: upper.max(self.staged_at), overtime })[0]
     }
 }
 
 /// Puts `added` in, and takes `removed` out of, the tally for a lien that expires at `expiry`.
-/// `holdings` must be staged for `upper`.
+/// `holdings` must be staged for `staging`.
 pub(crate) fn retally(
     holdings: &mut Holdings,
     (asset, expiry): (AssetId, Height),
-    (upper, links): (Option<Height>, &Links),
+    (staging, links): (Staging, &Links),
     added: Tally,
     removed: Tally,
 ) {
@@ -188,13 +214,13 @@ pub(crate) fn retally(
         index
     });
     let holding = &mut holdings[index];
-    holding.staged_at = upper;
     holding.soonest = holding.soonest.min(expiry);
     let mut tallies = holding.tallies();
-    let tally = &mut tallies[links.phase(expiry, upper) as usize];
+    let tally = &mut tallies[links.phase(expiry, staging) as usize];
     *tally += added;
     *tally -= removed;
     holding.set_tallies(tallies);
+    holding.set_staging(staging);
     if holding.backing == Tally::default() && holding.later.is_none() {
         holdings.remove(index);
     }

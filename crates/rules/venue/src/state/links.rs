@@ -9,9 +9,10 @@ use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Bound, Event, Height, LedgerId, Protocol, Refusal, Span, Stage};
+use wire::{Bound, Event, Height, LedgerId, Overtime, Protocol, Refusal, Span, Stage};
 
 use super::awaited::AwaitedLinks;
+use super::overtimes::Overtimes;
 use super::permits::{Excuse, Health, LinkStatus, Permits};
 use super::reporting::{Clocks, Timing};
 use super::staleness::Limits;
@@ -25,7 +26,8 @@ const LAGS_TO_RECONNECT: u64 = 3;
 /// What an upper bound is ahead of the proven height on a link with no lag.
 const HEIGHTS_AHEAD: u64 = 2;
 
-/// How near a lien is to expiry. `Overdue` is the end of `Lapsed`: the lien may have expired.
+/// How near a lien is to its end. It is `Lapsed` from a window before its expiry and throughout its
+/// overtime, and `Overdue` once it may have ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
     Backing,
@@ -34,11 +36,18 @@ pub(crate) enum Phase {
     Overdue,
 }
 
+/// What decides the phases of one ledger's liens.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Staging {
+    pub upper: Option<Height>,
+    pub overtime: Overtime,
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = work_out_permits)]
 pub(crate) struct Links {
     pub protocol: Protocol,
-    /// How far before expiry each phase but the last ends, in heights.
+    /// In heights: how far before expiry the first two phases end, and before the lien's end the third.
     leads: [u64; 3],
     /// One for each collateral ledger.
     links: Vec<Link>,
@@ -46,6 +55,9 @@ pub(crate) struct Links {
     outage_wait: Span,
     timing: Timing,
     awaited: AwaitedLinks,
+    /// [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub overtimes: Overtimes,
     #[borsh(skip)]
     permits: Permits,
 }
@@ -81,6 +93,7 @@ impl Links {
             outage_wait: Span(0),
             timing: Timing::Settled,
             awaited: AwaitedLinks::default(),
+            overtimes: Overtimes::default(),
             permits: Permits::default(),
         };
         links.work_out_permits();
@@ -283,22 +296,46 @@ impl Links {
         &self.link(ledger).bound
     }
 
-    pub fn seen(&self, ledger: LedgerId) -> Height {
-        self.link(ledger).seen
-    }
-
     pub fn upper_on_arrival(&self, ledger: LedgerId) -> Option<Height> {
         self.link(ledger).upper_on_arrival
+    }
+
+    /// The latest expiry of a lien on `ledger` that has ended at `height`.
+    pub fn ended_by(&self, ledger: LedgerId, height: Height) -> Height {
+        self.overtimes.of(ledger).ended_by(height)
+    }
+
+    /// The least expiry of a lien that is not proven to have ended.
+    pub fn first_unended(&self, ledger: LedgerId) -> Height {
+        self.ended_by(ledger, self.bound(ledger).proven).plus(1)
+    }
+
+    /// The same by the ledger's latest checkpoint, which may be ahead of its messages.
+    pub fn first_seizable(&self, ledger: LedgerId) -> Height {
+        self.ended_by(ledger, self.link(ledger).seen).plus(1)
+    }
+
+    #[inline]
+    pub fn staging(&self, ledger: LedgerId) -> Staging {
+        Staging { upper: self.bound(ledger).upper, overtime: self.overtimes.of(ledger) }
+    }
+
+    /// The least expiry of a lien that surely has over a window left before its end. The claims below it
+    /// are *ending*, and can wait for nothing. Without overtime those are all that have lapsed.
+    pub fn ending_below(&self, Staging { upper, overtime }: Staging) -> Height {
+        let last = |upper: Height| overtime.ended_by(upper.estimate().plus(self.leads[1]));
+        upper.map_or(Height(0), |upper| last(upper).plus(1))
     }
 
     /// For each phase but the last, the least expiry that is still in it or an earlier one. An
     /// outage that nothing measured makes every claim expiring, and the later phases go by the estimate.
     #[inline]
-    pub fn thresholds(&self, upper: Option<Height>) -> [Height; 3] {
+    pub fn thresholds(&self, Staging { upper, overtime }: Staging) -> [Height; 3] {
         let Some(upper) = upper else { return [Height(0); 3] };
         let [backing, expiring, lapsed] = self.leads;
         let estimate = upper.estimate();
-        [upper.plus(backing + 1), estimate.plus(expiring + 1), estimate.plus(lapsed + 1)]
+        let ended = overtime.ended_by(estimate.plus(lapsed));
+        [upper.plus(backing + 1), estimate.plus(expiring + 1), ended.plus(1)]
     }
 
     /// The upper bound that seizures go by. After a power cut it is the wall clocks' estimate.
@@ -306,16 +343,16 @@ impl Links {
         self.bound(ledger).upper.map(Height::estimate)
     }
 
-    /// The phase of a lien at `upper`. Without a bound it is `Backing`, though it counts nothing.
-    pub fn phase(&self, expiry: Height, upper: Option<Height>) -> Phase {
-        let passed = self.thresholds(upper).iter().filter(|least| expiry < **least).count();
+    /// The phase of a lien. Without a bound it is `Backing`, though it counts nothing.
+    pub fn phase(&self, expiry: Height, staging: Staging) -> Phase {
+        let passed = self.thresholds(staging).iter().filter(|least| expiry < **least).count();
         [Phase::Backing, Phase::Expiring, Phase::Lapsed, Phase::Overdue][passed]
     }
 
     pub fn stage(&self, ledger: LedgerId, expiry: Height) -> Stage {
-        let upper = self.bound(ledger).upper;
-        match self.phase(expiry, upper) {
-            _ if upper.is_none() => Stage::Pending,
+        let staging = self.staging(ledger);
+        match self.phase(expiry, staging) {
+            _ if staging.upper.is_none() => Stage::Pending,
             Phase::Backing => Stage::Backing,
             Phase::Expiring => Stage::Expiring,
             Phase::Lapsed | Phase::Overdue => Stage::Lapsed,

@@ -60,6 +60,7 @@ pub(crate) mod open_orders;
 pub(crate) mod order_options;
 pub(crate) mod orders;
 pub(crate) mod outflow;
+pub(crate) mod overtimes;
 pub(crate) mod per_account;
 pub(crate) mod permits;
 mod positions;

@@ -10,13 +10,13 @@ use super::collections::Sorted;
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seal {
-    /// The claims that expire below this height are sealed. All of them have lapsed.
+    /// The claims that expire below this height are sealed. All of them are ending.
     pub below: Height,
     /// The cash of each unconfirmed seizure from a sealed claim, by its lien's expiry.
     seizures: Sorted<(Height, SeizureId), Usd>,
     /// The sum of those.
     pub cash: Usd,
-    /// The part of `cash` whose liens may have expired.
+    /// The part of `cash` whose liens may have ended.
     pub overdue_cash: Usd,
 }
 
@@ -42,9 +42,14 @@ impl Seal {
         }
     }
 
-    /// Follows the thresholds of the phases from `old` to `new`. A lapse that is undone is unsealed.
-    pub fn restage(&mut self, [.., old]: [Height; 3], [_, unlapsed, new]: [Height; 3]) {
-        self.below = self.below.min(unlapsed);
+    /// Follows the thresholds of the phases from `old` to `new`. A claim that is no longer ending is unsealed.
+    pub fn restage(
+        &mut self,
+        [.., old]: [Height; 3],
+        [.., new]: [Height; 3],
+        ending_below: Height,
+    ) {
+        self.below = self.below.min(ending_below);
         let crossed = self.cash_within(old.min(new)..old.max(new));
         self.overdue_cash += if new > old { crossed } else { -crossed };
     }

@@ -202,10 +202,11 @@ fn a_return_from_before_version_5_that_its_ledger_never_got_is_sent_again() {
     assert_ann_has_her_units(&mut world);
 }
 
-/// A known issue: a statement gives the units that were seized, but not which of them were only held.
+/// A limit, for doubts that outlast the overtime: a statement gives the units that were seized, but not
+/// which of them were only held.
 #[test]
 #[should_panic = "the held units were bought"]
-fn held_units_whose_whole_seizure_the_venue_forgot_are_not_bought() {
+fn units_that_are_held_at_a_liens_end_are_not_bought_if_the_venue_forgets_their_seizure() {
     let mut world = with_held_units(Version::CURRENT);
     world.relay();
     world.restore_venue(&before_the_last_seizure(Version::CURRENT));

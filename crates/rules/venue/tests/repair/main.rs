@@ -5,6 +5,7 @@ mod freezes;
 mod held;
 mod histories;
 mod moves;
+mod overtime;
 mod power_cuts;
 mod refusals;
 mod reporters_clocks;

@@ -69,6 +69,8 @@ pub fn code<T>(outcome: Result<T, Refusal>) -> &'static str {
 
 pub fn terms(collateral_ledgers: u16) -> Deployment {
     let mut deployment = deployment(collateral_ledgers);
+    // Most stories are about what happens as a lien ends. `overtime.rs` has the others.
+    deployment.overtime = Some(Span(0));
     deployment.venue.reporters.truncate(1);
     deployment.venue.settlement_interval = Span::seconds(60);
     let market = &mut deployment.markets[0];

@@ -88,22 +88,6 @@ fn a_lock_just_after_a_feed_dies_backs_no_new_risk() {
 }
 
 #[test]
-#[should_panic = "two short outages left bad debt"]
-fn an_outage_of_the_venue_and_then_of_a_link_free_no_debtor() {
-    let mut desk = Desk::new();
-    desk.lock_for('A', USD, "10000", minutes(50));
-    let expiry = desk.account('A').claims[0].expiry;
-    desk.lose('A', 1_000);
-    desk.wait(minutes(19));
-    desk.set_link(USD, false);
-    desk.block_after(minutes(16), vec![]);
-    desk.wait(minutes(16));
-    desk.set_link(USD, true);
-    desk.confirm('A', desk.height_in(PACE) < expiry);
-    assert_eq!(desk.margin('A').balance, n("0"), "two short outages left bad debt");
-}
-
-#[test]
 #[should_panic = "the top-up saved nothing"]
 fn a_top_up_on_a_dead_feed_prevents_a_bankruptcy() {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
@@ -112,15 +96,6 @@ fn a_top_up_on_a_dead_feed_prevents_a_bankruptcy() {
     desk.lock('A', ETH, "500");
     desk.report_marks(&["80"]);
     assert_eq!(desk.position('A'), n("1000"), "the top-up saved nothing");
-}
-
-#[test]
-#[should_panic = "a wrong report held units"]
-fn a_wrong_report_holds_no_units() {
-    let (mut desk, _) = crate::falls::debt_on_a_lapsing_top_up();
-    desk.pass(minutes(2));
-    desk.report_price(ETH, "2000");
-    assert_eq!(crate::held::returned(&desk), n("0"), "a wrong report held units");
 }
 
 #[test]

@@ -182,6 +182,14 @@ impl Desk {
         desk
     }
 
+    /// Every ledger announces the usual overtime, for liens that expire from now on.
+    pub fn with_overtime(mut self) -> Self {
+        let overtime = Overtime { from: self.height_in(PACE), heights: OVERTIME_USUAL.0 / PACE.0 };
+        self.inbox.extend(self.peers.iter().map(|it| (it.ledger, Message::Overtime { overtime })));
+        self.tick();
+        self
+    }
+
     /// The real height of every collateral ledger, `life` from now.
     pub fn height_in(&self, life: Span) -> Height {
         Height(self.now.after(life).since(START.after(self.stalled)).0 / PACE.0)

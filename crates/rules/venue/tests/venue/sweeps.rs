@@ -507,9 +507,8 @@ fn a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves() {
 }
 
 #[test]
-#[should_panic = "more was seized than was lost"]
 fn a_long_sweep_seizes_no_loss_that_it_then_cancels_from_an_account_with_a_lapse() {
-    let mut desk = usual().with_crowd(CROWD * 3, "120");
+    let mut desk = usual().with_overtime().with_crowd(CROWD * 3, "120");
     let lien = desk.lock_for('A', FERRO, "5000", minutes(46));
     desk.join(&[('X', USD, "4500"), ('S', USD, "100000")]);
     desk.cross('X', 'S', "300");

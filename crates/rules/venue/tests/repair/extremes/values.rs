@@ -78,6 +78,7 @@ impl Values {
     /// Two markets, and two collateral ledgers with an asset each.
     pub fn deployment(&mut self) -> Deployment {
         let mut deployment = fixtures::deployment(2);
+        deployment.overtime = Some(Span(0));
         deployment.protocol.seizure_window = Span::seconds(10);
         deployment.markets.push(Market::standard(MarketId(1), "SOL"));
         for market in &mut deployment.markets {
