@@ -1,6 +1,6 @@
 //! The bounds on what an owner can make the ledger hold, send and do.
 
-use fixtures::{Solo, deployment, key};
+use fixtures::{Solo, key};
 use ledger::Rules;
 use wire::*;
 

@@ -47,6 +47,8 @@ pub(super) fn venue(old: &Venue) -> Fields {
         old.reporting,
         old.sweep,
         old.allowance,
+        // No ledger has announced its overtime yet.
+        NO_ROWS,
         old.shared.keeps_lapsed_on,
         old.treasury.shortfalls,
         old.shared.unreported_since_restore,
