@@ -166,17 +166,20 @@ pub fn fingerprint(deployment: &Deployment) -> Hash {
     let markets = markets.iter().flat_map(|it| encode(&("market", it.id, &it.name)));
     let assets = assets.iter().flat_map(|it| encode(&("asset", it.id, &it.name, it.ledger)));
     let later = Vec::from_iter(markets.chain(assets));
-    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later])
+    let overtime =
+        Vec::from_iter(deployment.overtime.iter().flat_map(|it| encode(&("overtime", it))));
+    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later, &overtime])
 }
 
 #[test]
-fn the_fingerprint_covers_later_listings_and_the_mark_of_a_drill() {
+fn the_fingerprint_covers_later_listings_the_overtime_and_the_mark_of_a_drill() {
     let founded = fixtures::deployment(1);
     let listing = |name: &str| {
         let markets = vec![MarketName { id: MarketId(3), name: name.into() }];
         Deployment { later: Names { markets, assets: vec![] }, ..founded.clone() }
     };
     let drill = Deployment { drill: !founded.drill, ..founded.clone() };
-    let all = [listing("DOGE"), listing("PEPE"), drill, founded].map(|it| fingerprint(&it));
-    assert_eq!(std::collections::BTreeSet::from(all).len(), 4);
+    let brief = Deployment { overtime: Some(Span::hours(1)), ..founded.clone() };
+    let all = [listing("DOGE"), listing("PEPE"), drill, brief, founded].map(|it| fingerprint(&it));
+    assert_eq!(std::collections::BTreeSet::from(all).len(), 5);
 }

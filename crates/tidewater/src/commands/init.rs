@@ -143,7 +143,7 @@ impl Init {
                 let markets =
                     (0..).zip(&markets).map(|(id, it)| Market::standard(MarketId(id), it));
                 let venue = VenueCharter {
-                    overtime: Some(wire::OVERTIME_USUAL),
+                    overtime: None,
                     protocol: Protocol::default(),
                     terms: VenueTerms { reporters, ..VenueTerms::default() },
                     markets: markets.collect(),

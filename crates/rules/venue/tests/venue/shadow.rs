@@ -49,9 +49,16 @@ struct Rebuilt {
     /// The last agent that placed or amended each order.
     agents: BTreeMap<OrderId, Key>,
     announced: bool,
-    lapsed: BTreeSet<LienId>,
+    /// The expiries of the liens whose claims have lapsed.
+    lapsed: BTreeMap<LienId, Height>,
     /// What it held of each asset before it locked more at a price in doubt.
     before_fall: BTreeMap<AssetId, i128>,
+}
+
+fn is_in_overtime(desk: &Desk, ledger: LedgerId, expiry: Height) -> bool {
+    let Ok(View::Overtime(overtime)) = desk.query(Query::Overtime { ledger }) else { panic!() };
+    let upper = desk.peers[ledger.index() - 1].bound.upper.unwrap_or_default().estimate();
+    (expiry..overtime.end(expiry)).contains(&upper)
 }
 
 impl Shadow {
@@ -99,13 +106,21 @@ impl Shadow {
                 fund_balance = account.margin.balance;
                 continue;
             }
-            let in_breach = account.margin.equity < account.margin.maintenance;
+            // Views leave out the cash from liens in overtime, which still holds off a breach.
+            let in_overtime = account.seizures.iter().filter(|it| {
+                rebuilt
+                    .lapsed
+                    .get(&it.lien)
+                    .is_some_and(|expiry| is_in_overtime(desk, it.lien.ledger, *expiry))
+            });
+            let equity = account.margin.equity + in_overtime.map(|it| it.value).sum();
+            let in_breach = equity < account.margin.maintenance;
             assert!(
                 !in_breach || rebuilt.announced || desk.venue.has_work(),
                 "a breach was missed"
             );
             // The cash from a sealed claim ends no breach until it is confirmed.
-            let unsure = account.seizures.iter().filter(|it| rebuilt.lapsed.contains(&it.lien));
+            let unsure = account.seizures.iter().filter(|it| rebuilt.lapsed.contains_key(&it.lien));
             let sure_equity = account.margin.equity - unsure.map(|it| it.value).sum();
             rebuilt.announced &= sure_equity < account.margin.maintenance;
             let fetch = worth(&account, &listings, |it| it.conversion_fee, Stage::Lapsed);
@@ -232,7 +247,7 @@ impl Shadow {
         match *event {
             Event::Claim { account, claim, change, amount } => {
                 let Rebuilt { claims, lapsed, .. } = self.of(account);
-                lapsed.extend((claim.stage == Stage::Lapsed).then_some(claim.lien));
+                lapsed.extend((claim.stage == Stage::Lapsed).then_some((claim.lien, claim.expiry)));
                 let before = claims.remove(&claim.lien).map_or(Amount::ZERO, |it| it.0);
                 let after =
                     if change == ClaimChange::Locked { before + amount } else { before - amount };

@@ -29,7 +29,8 @@ fn todays_source() -> String {
 #[test]
 fn released_types_have_only_gained_variants_at_their_ends() {
     // A lien's end has an encoding of its own, which `overtime.rs` tests.
-    let source = todays_source().replace("pub end: Option<Height>", "#[borsh(skip)] pub end: Option<Height>");
+    let source = todays_source()
+        .replace("pub end: Option<Height>", "#[borsh(skip)] pub end: Option<Height>");
     let today = Layouts::parse(&source);
     for (name, released) in &released().0 {
         match (released, &today.0[name]) {
