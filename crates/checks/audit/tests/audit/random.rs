@@ -32,7 +32,8 @@ impl Chaos {
     fn with_overtime(seed: u64, version: Version, overtime: Span) -> Self {
         let traders = (0..8).map(|index| trader(&index.to_string())).collect();
         let world = World::found_with(version, |it| {
-            (it.venue.settlement_interval, it.overtime) = (Span::seconds(9), Some(overtime));
+            it.venue.settlement_interval = Span::seconds(9);
+            it.overtime = it.overtime.and(Some(overtime));
         });
         Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![], firms: vec![] }
     }

@@ -70,8 +70,8 @@ impl World {
     pub fn unstarted(version: Version, change: impl FnOnce(&mut Deployment)) -> Self {
         let mut deployment = deployment(2);
         deployment.protocol.seizure_window = Span::seconds(4);
-        // Most stories are about what happens as a lien ends.
-        deployment.overtime = Some(Span(0));
+        // Most stories are about what happens as a lien ends. Version 1 stored no such term.
+        deployment.overtime = (version > Version::V1).then_some(Span(0));
         deployment.venue.price_age_max = Span::seconds(2);
         deployment.venue.reporters.truncate(3);
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
