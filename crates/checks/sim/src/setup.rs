@@ -78,6 +78,9 @@ impl Setup {
         deployment.venue.price_age_max = Span::millis(random.range(1_000..4_000));
         deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
+        // In most seeds an outage can outlast the overtime.
+        let overtimes = [0, 500, 2_000, 60_000].map(Span::millis);
+        deployment.overtime = Some(*Random::from_seed(seed.rotate_left(24)).pick(&overtimes));
         let disasters = Random::from_seed(seed.rotate_left(32)).range(0..8);
         let has_only_lag = seed % 32 == 16;
         if has_only_lag {

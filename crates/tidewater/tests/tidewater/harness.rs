@@ -76,7 +76,9 @@ impl Rig {
 
     async fn launch(adjust: impl FnOnce(&mut Plan), replica_options: &[&str]) -> Self {
         let _turn = turn().await;
-        let mut plan = Plan { collateral_ledgers: 1, reporters: 1, ..Plan::default() };
+        // Some tests wait for a lien to end.
+        let overtime = Some(Span::seconds(2));
+        let mut plan = Plan { collateral_ledgers: 1, reporters: 1, overtime, ..Plan::default() };
         adjust(&mut plan);
         let folder = KeptOnFailure::new();
         let cluster = Cluster::found(folder.path(), &plan, PROGRAM.as_ref()).unwrap();

@@ -108,10 +108,11 @@ async fn p3_collateral_comes_back_only_by_a_proven_drop_or_by_expiry() {
     let ask = Action::Release { lien, amount: Some(Amount::whole(100)) };
     rig.ledger(SALTMARSH).execute(&SecretKey::from_phrase("alice"), ask).await.unwrap();
     let bob = rig.funded("bob", 50).await;
-    let expiry = bob.lock(SALT, Amount::whole(50), Span::seconds(4)).await.unwrap().expiry;
+    let lien = bob.lock(SALT, Amount::whole(50), Span::seconds(4)).await.unwrap();
+    assert!(lien.expiry < lien.ends_at());
     loop {
         let client::At { at, value } = rig.ledger(SALTMARSH).holdings(bob.key()).await.unwrap();
-        assert_eq!(value.liens.len(), usize::from(at.height < expiry));
+        assert_eq!(value.liens.len(), usize::from(at.height < lien.ends_at()));
         if value.liens.is_empty() {
             break;
         }

@@ -35,8 +35,15 @@ impl Wiring {
     /// Founds the cluster, and gives each of its processes a line to this one.
     pub async fn found(scenario: &Scenario, folder: &Path, program: &Path) -> Result<Self> {
         let collateral_ledgers = scenario.population.ledger_share.len() as u16;
-        let (markets, protocol) = (vec![], scenario.protocol);
-        let plan = Plan { collateral_ledgers, markets, protocol, drill: true, ..Plan::default() };
+        let (markets, protocol, overtime) = (vec![], scenario.protocol, scenario.overtime);
+        let plan = Plan {
+            collateral_ledgers,
+            markets,
+            protocol,
+            overtime,
+            drill: true,
+            ..Plan::default()
+        };
         let cluster = Cluster::found(folder, &plan, program)?;
         let traders = Switch::new(Conditions::default());
         let mut wiring =

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use faults::Hostility;
-use wire::{LedgerId, Protocol};
+use wire::{LedgerId, Protocol, Span};
 
 pub use event::{Disk, Event, Happening, Links, Moved, Outage, Replicas};
 pub use script::{Backlog, Breach, Stretch};
@@ -36,6 +36,8 @@ pub struct Scenario {
     pub duration: Duration,
     pub population: Population,
     pub protocol: Protocol,
+    /// See [`wire::Deployment::overtime`].
+    pub overtime: Option<Span>,
     /// The round trip added between any two processes.
     pub rtt: Duration,
     pub traffic: Traffic,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use strum::VariantArray;
-use wire::{COLLATERAL_LEDGERS_MAX, INSTRUCTIONS_MAX, LIEN_LIFE_MAX, Protocol, Span};
+use wire::{COLLATERAL_LEDGERS_MAX, INSTRUCTIONS_MAX, LIEN_LIFE_MAX, OVERTIME_MAX, Protocol, Span};
 
 use super::table::{Result, Table, within};
 use super::{Expect, Population, Scenario, Source, Timing, Traffic, event};
@@ -38,6 +38,8 @@ pub(super) fn scenario(source: &Source) -> Result<Scenario> {
     let name = file.get_as("name", plain_name)?.unwrap_or_else(|| "drill".to_owned());
     let seed = file.get("seed")?.unwrap_or(0);
     let measured = file.get_as("duration", positive_duration)?;
+    let overtime = file.get_as("overtime", duration)?.map(Span::from);
+    file.check("overtime", overtime <= Some(OVERTIME_MAX), "must be at most seven days")?;
     let protocol = protocol(file.section("protocol")?)?;
     let people = file.section("population")?;
     let rtt = rtt(file.section("network")?)?;
@@ -53,6 +55,7 @@ pub(super) fn scenario(source: &Source) -> Result<Scenario> {
         duration: file.required("duration", measured)?,
         population: population(people, &protocol, source.scale)?,
         protocol,
+        overtime,
         rtt,
         traffic: traffic(&mut rates, source.scale)?.over(DEFAULT_TRAFFIC),
         honest_relays: relays.number("honest", 0..=RELAYS_MAX)?.unwrap_or(3),

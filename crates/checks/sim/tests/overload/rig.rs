@@ -68,6 +68,7 @@ impl Rig {
         let (world, mut deployment) = (World::new(SEED), deployment(1));
         deployment.venue.reporters.truncate(1);
         deployment.protocol.seizure_window = Span::seconds(3);
+        deployment.overtime = Some(Span::seconds(1));
         deployment.venue.settlement_interval = Span::seconds(1);
         let deployment = Arc::new(deployment);
         world.set_delay(Duration::ZERO..Duration::from_micros(200));
