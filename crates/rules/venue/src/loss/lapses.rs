@@ -114,7 +114,7 @@ impl AccountRef<'_> {
     }
 
     /// At most `count` of those, each with the amount that can go.
-    fn to_drop(&self, count: usize) -> Vec<(Place, Amount)> {
+    fn droppable(&self, count: usize) -> Vec<(Place, Amount)> {
         let (standing, links) = (self.last_standing(), &self.shared.links);
         if !self.can_drop_all_lapsed(&standing) {
             return self.spare_in_overtime(&standing).into_iter().flatten().take(count).collect();
@@ -151,7 +151,7 @@ impl Custody<'_> {
         id: AccountId,
         budget: &mut Budget,
     ) {
-        let lapsed = self.account(id).to_drop(budget.left());
+        let lapsed = self.account(id).droppable(budget.left());
         budget.spend(lapsed.len());
         if !lapsed.is_empty() {
             self.change(id, |owner, treasury| {
