@@ -10,4 +10,6 @@
 
 **Cost:** Each order carries its sender to its market, in 33 bytes. An agent's quote can get `would_cross` where it used to rest. The audit allows such an order to pass, but does not check who cancelled one.
 
+Passing a relative's orders one step at a time let [enough of them block a stop](relatives-orders-block-a-stop.md).
+
 **Test:** `an_agent_fills_past_a_relatives_order_and_never_cancels_it`, `neither_an_agents_stop_nor_a_leg_cancels_a_relatives_order`.

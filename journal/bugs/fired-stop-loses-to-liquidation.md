@@ -6,6 +6,6 @@
 
 **Cause:** Both the stop and the forced close wait for that maker. Liquidation runs before stops are tried again.
 
-**Fix:** Trying fired orders before each turn at liquidation was built, and the trader was still liquidated. Probably the first turn cancels the stop while the maker is still spared.
+**Fix:** From version 6, [an account's due stops are tried before each forced close](../stops-and-liquidation.md). An earlier attempt at that failed, probably because the first turn cancelled the stop, and a retry was due only after 100 ms. The fault also needed no stale link: one report that passed both the stop and the breach cost the same fee.
 
-**Test:** None.
+**Test:** `a_liquidation_waits_with_a_stop_for_a_spared_maker`, `one_jump_past_a_stop_and_a_breach_fills_the_stop`.

@@ -89,10 +89,6 @@ pub(crate) struct Queues {
     /// The legs that all open entries could yet open.
     #[borsh(skip)]
     pub reserved_legs: u32,
-    /// Whether stops that a disputed outage or an awaited link held up may still be waiting.
-    /// [`stored`](crate::stored) saves it.
-    #[borsh(skip)]
-    pub has_late_stops: bool,
     /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.
     pub voiding: Queue,
     /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.

@@ -28,8 +28,7 @@ impl BorshSerialize for Venue {
         shared.keeps_lapsed_on.serialize(writer)?;
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
-        (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
-        traders.queues.has_late_stops.serialize(writer)
+        (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)
     }
 }
 
@@ -49,7 +48,6 @@ impl BorshDeserialize for Venue {
             BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
-        venue.traders.queues.has_late_stops = bool::deserialize_reader(reader)?;
         Ok(venue)
     }
 }

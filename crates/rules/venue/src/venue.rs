@@ -72,7 +72,6 @@ impl Rules for Venue {
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
-        let stops_waited = !self.shared.permits().rely_on_links;
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -101,7 +100,7 @@ impl Rules for Venue {
         self.receive_all(context, inbox);
         self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
         let outcomes = self.with_chores(context, |it, context| {
-            it.judge_and_trade(context, (inbox, commands), reported, rechecked, stops_waited)
+            it.judge_and_trade(context, (inbox, commands), reported, rechecked)
         });
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
@@ -217,7 +216,6 @@ impl Venue {
         (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
         reported: Vec<Outcome>,
         rechecked: bool,
-        stops_waited: bool,
     ) -> Vec<Outcome> {
         self.run_task(Task::Revisits, |it, budget| {
             it.traders.revisit_watched(&it.shared, budget);
@@ -238,13 +236,7 @@ impl Venue {
             it.custody().write_down(context, prices, budget);
         });
         self.pause_if_unfinished(context);
-        self.traders.queues.has_late_stops |= stops_waited;
         if self.shared.pause.is_none() {
-            if stops_waited {
-                // The stops that waited would have fired before their owners were in breach.
-                self.fire_stops(context);
-                self.review_touched(context);
-            }
             self.work_while_running(context, rechecked);
         } else if self.is_sweeping() {
             self.seize_queued(context);
@@ -334,17 +326,11 @@ impl Venue {
         if rely_on_links {
             self.run_task(Task::Calls, |it, budget| it.custody().continue_calls(context, budget));
         }
-        self.fire_stops(context);
-    }
-
-    fn fire_stops(&mut self, context: &mut Context) {
-        if self.shared.permits().rely_on_links {
+        if rely_on_links {
             self.custody().reckon();
             self.run_task(Task::Triggers, |it, budget| {
                 it.exchange().fire_triggers(context, budget)
             });
-            let has_late = &mut self.traders.queues.has_late_stops;
-            *has_late = *has_late && self.books.has_triggers_due(&self.shared);
         }
     }
 

@@ -40,7 +40,7 @@ changes! {
         ClosedUntilReopened,
         /// A due stop gets its try before a liquidation, which spares the stops on what it leaves open.
         StopsProtectPositions,
-        /// A bracket's leg gets past any number of its relatives' orders.
+        /// A fired order gets past any number of its own and its relatives' orders.
         LegsPassRelatives,
         /// Closes in several markets cannot count the same solvency toward their rebates.
         RebatesNeedMargin,

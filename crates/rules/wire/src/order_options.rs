@@ -3,6 +3,12 @@
 use crate::derives::*;
 use crate::*;
 
+/// The slippage of a stop, a trailing stop or a bracket's leg, unless its owner chooses one. It is the
+/// default band, so a stop accepts every price that a liquidation would.
+pub const STOP_SLIPPAGE: Rate = Rate(50_000);
+/// The same for any other market order.
+pub const MARKET_SLIPPAGE: Rate = Rate(10_000);
+
 /// The options of an order, beyond those that every version has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

@@ -150,9 +150,13 @@ impl Venue {
             .block
             .last_taker
             .filter(|_| fill.kind == FillKind::Order && self.block.taker_spares_relatives);
+        let passes_its_own = self.block.taker_passes_its_own;
         let passes = |owner| {
             closing.is_some_and(|(account, _)| account == owner)
-                || sparing.is_some_and(|it| it != owner && crate::family::are_relatives(it, owner))
+                || sparing.is_some_and(|it| match it == owner {
+                    true => passes_its_own,
+                    false => crate::family::are_relatives(it, owner),
+                })
         };
         while let Some(first) = self.orders.ahead_of(&order, passes) {
             if self.set_aside_if_ended(first, out) {
@@ -176,6 +180,7 @@ impl Venue {
         let is_held = open.is_some_and(|order| order.resting_at().is_none());
         self.block.taker_spares_relatives = self.version >= Change::AgentsSpareRelatives.since()
             && (is_held || self.agents.orders.contains(id) || self.orders.is_untold(id));
+        self.block.taker_passes_its_own = is_held && self.version.has(Change::LegsPassRelatives);
         // A stop that fires may be amended later in the block.
         let is_firing = is_held && self.is_v3();
         let (owner, asked) = match self.block.arrivals.taker(id).filter(|_| !is_firing) {

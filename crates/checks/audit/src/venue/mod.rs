@@ -220,6 +220,8 @@ struct Open {
     last_taker: Option<Key>,
     /// Whether its order is, or may be, one that cannot cancel a relative's.
     taker_spares_relatives: bool,
+    /// Whether it is one that has fired, and so may also fill past its own account's.
+    taker_passes_its_own: bool,
     arrivals: Arrivals,
     /// The orders that its commands placed or amended, while a link was awaited.
     incoming: BTreeSet<OrderId>,

@@ -159,6 +159,17 @@ impl Orders {
         self.exits = self.open.iter().filter_map(|(id, order)| order.exit(*id)).collect();
     }
 
+    /// An account's reduce-only orders on one side of a market.
+    pub fn exits_of(
+        &self,
+        account: Key,
+        market: MarketId,
+        side: Side,
+    ) -> impl Iterator<Item = (OrderId, Open)> {
+        let [first, last] = [0, u64::MAX].map(|id| (account, market, side, OrderId(id)));
+        self.exits.range(first..=last).filter_map(|&(.., id)| Some((id, self.get(id)?)))
+    }
+
     /// Cancels an account's reduce-only orders on one side of a market, without removing them.
     pub fn void_exits(&mut self, account: Key, market: MarketId, side: Side) {
         let [first, last] = [0, u64::MAX].map(|id| (account, market, side, OrderId(id)));

@@ -114,9 +114,7 @@ impl Venue {
     ) {
         let scope = match (market, change) {
             (Some(market), _) => Scope::Market(market),
-            (None, OrderChange::DeadMansSwitch) if self.ties_stops_to_positions() => {
-                Scope::AllButProtective
-            }
+            (None, _) if self.spares_stops(change) => Scope::AllButProtective,
             (None, _) => Scope::All,
         };
         self.orders.void(account, scope);
@@ -167,6 +165,7 @@ impl Venue {
             (kind, _) => {
                 self.require_running("a trade", out);
                 if forced || is_off_book(kind) && !self.is_v1() {
+                    self.check_stops_were_tried(account, fill, earlier, out);
                     self.check_forced_close(account, fill, out);
                 }
                 if !is_off_book(kind) {

@@ -1,4 +1,5 @@
 //! What version 3 did with stops is clean in its own blocks, and caught in those of version 4.
+//! The same goes for what version 5 did with them in a liquidation.
 
 use wire::*;
 
@@ -92,4 +93,37 @@ fn a_stop_that_rested_before_an_upgrade_or_an_export_raises_no_alarm() {
         assert_eq!(world.tape.audit().violations, []);
         assert_eq!(world.tape.audit_from(&state).violations, []);
     }
+}
+
+/// "long" is in breach at 93, and has a stop at `level`. There is a bid for all of its position.
+#[track_caller]
+fn check_liquidation(level: u64, finding: &str) {
+    for version in [Version::V5, Version::V6] {
+        let mut world = crate::wrong_venues::long_and_short(version, |_| {});
+        let kind = OrderKind::Market { slippage: STOP_SLIPPAGE };
+        let trigger = Some(Trigger::Stop { mark: Price::whole(level) });
+        let stop = NewOrder::new(MARKET, Side::Sell, Size::whole(100), kind);
+        world.place(&trader("long"), NewOrder { reduce_only: true, trigger, ..stop }).unwrap();
+        let bid = NewOrder { size: Size::whole(100), ..limit(Side::Buy, 92) };
+        world.place(&trader("short"), bid).unwrap();
+        let begun = world.tape.of(VENUE).count();
+        world.marks[0] = Price::whole(93);
+        world.pass(3);
+        assert_eq!(world.tape.audit().violations, []);
+
+        world.tape.of(VENUE).skip(begun).for_each(|it| it.block.version = Version::V6);
+        let report = world.tape.audit();
+        let is_found = report.violations.iter().any(|it| it.detail.ends_with(finding));
+        assert_eq!(is_found, version == Version::V5, "{report}");
+    }
+}
+
+#[test]
+fn a_liquidation_that_cancels_a_stop() {
+    check_liquidation(90, "which protects a position");
+}
+
+#[test]
+fn a_liquidation_that_comes_before_a_due_stop() {
+    check_liquidation(98, "was tried");
 }

@@ -617,7 +617,7 @@ impl Bounds {
         require!(self, age.0 <= MINUTE.0 + wait.0 + PACE.0, "old deficit: {surplus} for {age}");
     }
 
-    /// An order trades no more than was asked, and a stop that has fired is not lost.
+    /// An order trades no more than was asked, and no stop is lost once it has fired, or to a liquidation.
     fn orders_do_as_asked(&mut self, change: &Change) {
         use OrderChange::{LinkStale, MatchLimit, OutsideBand, PricesStale};
         for event in change.events {
@@ -636,6 +636,14 @@ impl Bounds {
                     let may_go =
                         order.trigger.is_none() || matches!(order.kind, OrderKind::PostOnly { .. });
                     require!(self, may_go, "lost stop: {event:?}");
+                }
+                Event::Order {
+                    order: OpenOrder { order, .. },
+                    change: OrderChange::Liquidation,
+                    ..
+                } => {
+                    let protects = order.reduce_only && order.trigger.is_some();
+                    require!(self, !protects, "lost stop: {event:?}");
                 }
                 _ => {}
             }

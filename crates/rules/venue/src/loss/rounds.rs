@@ -1,6 +1,6 @@
 //! Running forced closes, many accounts at a time and before any trader's order.
 //!
-//! Each account of a round has planned its closes, and has no open order. So nothing else can change it
+//! Each account of a round has planned its closes, and has no order on a book. So nothing else can change it
 //! before its close, and a forced close never spends what its owner is spending elsewhere. An account that
 //! others beat to the bids plans again at once, and ends off the book if it may not wait.
 

@@ -209,6 +209,25 @@ impl Account {
         }
     }
 
+    /// Whether it has any open order but reduce-only stops and take-profits.
+    pub fn has_unprotective_orders(&self) -> bool {
+        self.open_orders > self.protective_quotes().map(|it| it.open).sum()
+    }
+
+    /// Whether one of its reduce-only stops or take-profits may have fired and come to rest on a book.
+    pub fn may_have_resting_stop(&self) -> bool {
+        /// It is not worth reading more orders than this to rule that out.
+        const READ_MAX: u32 = 16;
+        self.protective_quotes().any(|quote| {
+            let mut open = self.orders.walk_back(quote.orders).take(quote.open as usize);
+            quote.open > READ_MAX || open.any(|it| it.resting_price().is_some())
+        })
+    }
+
+    fn protective_quotes(&self) -> impl Iterator<Item = &Quote> {
+        self.exits.iter().filter(|it| it.purpose.is_protective())
+    }
+
     /// Whether it has positions or orders.
     pub fn is_engaged(&self) -> bool {
         !self.positions.is_empty() || self.open_orders > 0

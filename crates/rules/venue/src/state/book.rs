@@ -2,10 +2,11 @@
 //! trigger, and who holds its positions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{OrderId, Side, Size, Usd};
+use wire::{Key, OrderId, Side, Size, Usd};
 
 use super::account::AccountId;
-use super::depth::Depth;
+use super::depth::{Depth, Maker};
+use super::family_runs::FamilyRuns;
 use super::holders::{Holders, Payers};
 use super::stake::Position;
 use super::stops::Stops;
@@ -23,6 +24,7 @@ pub(crate) struct Book {
     pub trades: Trades,
     /// What the fund held here at the last settlement, and has taken over since.
     pub fund_risk: Usd,
+    pub family_runs: FamilyRuns,
 }
 
 impl Book {
@@ -36,6 +38,14 @@ impl Book {
     pub fn follow(&mut self, id: AccountId, before: &Position, after: &Position) {
         self.holders.replace(id, before, after);
         self.open_interest += after.size.max(Size::ZERO) - before.size.max(Size::ZERO);
+    }
+
+    /// The best order on `side` that is not known to be of `member`'s family.
+    pub fn best_past_family(&self, member: &Key, side: Side) -> Option<Maker> {
+        match self.family_runs.resume_at(member, side) {
+            Some((price, arrival)) => self.depth.first_from(side, price, arrival),
+            None => self.depth.best(side),
+        }
     }
 
     /// Any order that is resting or held here, and its owner.

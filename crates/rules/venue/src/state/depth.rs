@@ -83,11 +83,15 @@ impl Depth {
 
     /// The order that would be met after `maker`, which need not be there any more.
     pub fn after(&self, maker: &Maker) -> Option<Maker> {
-        let (side, key) = (maker.side, rank(maker.side, maker.price.0));
-        let next =
-            self.level(side, maker.price).and_then(|it| it.from(maker.order.arrival + 1).next());
-        let next = next.map(|order| Maker { order: *order, ..*maker });
-        next.or_else(|| first_at(side, self.ladder(side).first_from(key + 1)?))
+        self.first_from(maker.side, maker.price, maker.order.arrival + 1)
+    }
+
+    /// The first order at `price` that came at `arrival` or later, or else the first at a worse price.
+    #[inline]
+    pub fn first_from(&self, side: Side, price: Price, arrival: u64) -> Option<Maker> {
+        let next = self.level(side, price).and_then(|it| it.from(arrival).next());
+        let next = next.map(|order| Maker { side, price, order: *order });
+        next.or_else(|| first_at(side, self.ladder(side).first_from(rank(side, price.0) + 1)?))
     }
 
     /// `first`, which must be on the book, and the orders after it at its price.

@@ -131,6 +131,11 @@ impl Due {
         Self([rank(Side::Buy, mark.0), rank(Side::Sell, mark.0), now.0])
     }
 
+    /// The same, with the fired orders that were last tried in an earlier block.
+    pub fn with_retries(mark: Price, now: Stamp) -> Self {
+        Self::at(mark, now.after(Span(RETRY_AFTER.0 - 1)))
+    }
+
     /// Whether the mark has reached the trigger of an order on `side`.
     pub fn reaches(&self, side: Side, trigger: Trigger) -> bool {
         let (wait, rank) = trigger_rank(side, trigger);
@@ -214,6 +219,10 @@ impl Stops {
         self.first_parked(account, sides).inspect(|_| self.enqueue(account)).is_some()
     }
 
+    pub fn has_parked(&self, account: AccountId, side: Side) -> bool {
+        self.first_parked(account, &[side]).is_some()
+    }
+
     fn first_parked(&self, account: AccountId, sides: &[Side]) -> Option<HeldKey> {
         sides.iter().find_map(|&side| {
             let [first, end] = [0, RETRY].map(|wait| parked((account, wait, (0, 0)), side));
@@ -230,6 +239,11 @@ impl Stops {
     /// When an account's order that is held again after a try has its next.
     pub fn retry_time(&self, account: AccountId, now: Stamp) -> Stamp {
         now.after(RETRY_AFTER).max(self.last_retry(account).unwrap_or_default().after(RETRY_GAP))
+    }
+
+    /// Whether an account has an order here that has fired, and is still held.
+    pub fn has_fired(&self, account: AccountId) -> bool {
+        self.last_retry(account).is_some()
     }
 
     /// The latest time that any of an account's fired orders is waiting for.

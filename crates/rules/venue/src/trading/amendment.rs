@@ -165,7 +165,7 @@ impl Matcher<'_> {
         own: &OwnOrders,
         budget: &mut Budget,
     ) -> Result<(), Halt> {
-        let mut next = own.next(&self.book.depth, taker.side.opposite());
+        let mut next = own.next(self.book, taker.side.opposite());
         let (mut wanted, mut seen, mut owners) = (taker.size, 0, BTreeSet::new());
         while let Some(maker) = next.filter(|it| is_within(taker.side, it.price, taker.limit))
             && wanted > Size::ZERO

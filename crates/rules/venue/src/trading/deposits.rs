@@ -39,11 +39,15 @@ pub(crate) fn check_deposit(count: usize, worth: Usd) -> Result<(), Refusal> {
 impl AccountMut<'_> {
     /// Takes away what an account has, once it is worth under half the deposit for that. The other
     /// half is so that a small loss cancels nothing. An account that is still trading can lose only
-    /// orders, and one in breach is left to liquidation.
+    /// orders. One in breach is left to liquidation, until that has left it nothing but stops.
     pub(crate) fn enforce_deposits(&mut self, context: &mut Context, standing: &Standing) {
         let worth = (standing.accepted_solvency() + standing.benefit()).max(Usd::ZERO);
         let is_short = |count| worth + worth < deposit(count);
-        if is_short(self.account.open_orders as usize) && !standing.in_breach() {
+        let is_being_closed = || {
+            standing.in_breach()
+                && (!self.account.positions().is_empty() || self.account.has_unprotective_orders())
+        };
+        if is_short(self.account.open_orders as usize) && !is_being_closed() {
             self.void_all_orders(context, OrderChange::MarginShort);
         }
         if self.account.is_engaged() {

@@ -43,7 +43,7 @@ impl Matcher<'_> {
         own: &mut OwnOrders,
         budget: &mut Budget,
     ) -> Result<bool, Halt> {
-        while let Some(maker) = own.next(&self.book.depth, taker.side.opposite())
+        while let Some(maker) = own.next(self.book, taker.side.opposite())
             && is_within(taker.side, maker.price, taker.limit)
         {
             let order = self.order_of(&maker);

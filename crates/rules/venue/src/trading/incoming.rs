@@ -22,7 +22,7 @@ pub(super) struct Running {
     account: AccountId,
     ticket: Ticket,
     limit: Price,
-    own: OwnOrders,
+    pub own: OwnOrders,
     pub taken: Taken,
 }
 
@@ -231,7 +231,7 @@ impl Matcher<'_> {
         let rest = Ticket { filled, ..ticket.with_size(size - taken.filled) };
         let waits = can_rest(&rest.order) && rest.order.size > Size::ZERO;
         if waits && taken.stopped.is_none() {
-            taken.stopped = own.require_none_stays().err();
+            taken.stopped = self.check_way_to_rest(own, *limit).err();
         }
         if waits && taken.filled > Size::ZERO && taken.stopped.is_none() && !reduce_only {
             taken.stopped = self.check_margin(*account, &rest.order, *limit).err();
@@ -239,7 +239,7 @@ impl Matcher<'_> {
         if !waits || taken.stopped.is_some() {
             return Ok(rest.with_size(Size::ZERO));
         }
-        self.cancel_own_orders(own);
+        self.cancel_own_orders(own, *limit);
         self.open_order(*account, rest);
         Ok(rest)
     }

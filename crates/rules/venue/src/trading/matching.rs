@@ -99,7 +99,7 @@ impl Matcher<'_> {
                         return Err(Contested);
                     }
                     Ok(_) => {
-                        self.cancel_own_orders(own);
+                        self.cancel_own_orders(own, deal.price);
                         budget.spend(self.fill_maker(&deal, &order));
                         taken.filled += deal.size;
                         taken.notional += deal.notional;
@@ -132,7 +132,7 @@ impl Matcher<'_> {
     /// The best resting order that `taker` may meet. A lapse cancels none of its account's orders.
     #[inline]
     fn next_maker(&self, taker: &Taker, own: &OwnOrders) -> Option<Maker> {
-        let best = own.next(&self.book.depth, taker.side.opposite());
+        let best = own.next(self.book, taker.side.opposite());
         if taker.kind != FillKind::Lapse {
             return best;
         }

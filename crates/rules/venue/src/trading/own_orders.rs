@@ -2,13 +2,24 @@
 //! for that account, so it passes over them until it fills or rests.
 //!
 //! It cancels a relative's too, if its sender could have. Otherwise it fills past them, and cannot rest.
+//!
+//! A fired order is tried again and again, and no number of such orders may keep it from the makers
+//! behind them. So it jumps over all of its family's, to where the book says that they end.
 
-use wire::{Key, OrderChange, OrderId, Refusal, Side};
+use wire::{Key, OrderChange, OrderId, Price, Refusal, Side};
 
 use super::matcher::Matcher;
 use crate::MAKERS_MAX;
+use crate::budget::Budget;
 use crate::state::account::AccountId;
-use crate::state::depth::{Depth, Maker};
+use crate::state::book::Book;
+use crate::state::depth::Maker;
+use crate::state::listings::is_within;
+
+/// Reading this many orders of a book takes about as long as one fill.
+const READS_PER_STEP: u32 = 64;
+/// The most of its family's orders that one try reads. The next try goes on from there.
+const READS_MAX: u32 = MAKERS_MAX * READS_PER_STEP;
 
 /// Who placed or last changed an order.
 #[derive(Clone, Copy, Default)]
@@ -26,6 +37,18 @@ pub(super) struct OwnOrders {
     are_spared: bool,
     sender: Sender,
     passed: Vec<Passed>,
+    fired: Option<Box<Fired>>,
+}
+
+/// What one try of a fired order has done about its family's orders.
+struct Fired {
+    account: AccountId,
+    key: Key,
+    side: Side,
+    has_jumped: bool,
+    reads: u32,
+    /// These are apart from its steps for makers, so that cancelling does not slow its fills.
+    cancels: Budget,
 }
 
 struct Passed {
@@ -34,21 +57,23 @@ struct Passed {
 }
 
 impl OwnOrders {
-    pub fn of(sender: Sender) -> Self {
-        Self { sender, ..Self::default() }
-    }
-
     /// For an order that a trader has just sent, and so may be refused.
     pub fn spared(sender: Sender) -> Self {
-        Self { are_spared: true, ..Self::of(sender) }
+        Self { are_spared: true, sender, ..Self::default() }
+    }
+
+    /// The steps that a fired order has taken, beyond one for each maker that it met.
+    pub fn extra_steps(&self) -> u32 {
+        self.fired.as_ref().map_or(0, |it| it.reads / READS_PER_STEP + it.cancels.spent())
     }
 
     /// The best order on `side` that has not been passed over.
     #[inline]
-    pub fn next(&self, depth: &Depth, side: Side) -> Option<Maker> {
-        match self.passed.last() {
-            None => depth.best(side),
-            Some(passed) => depth.after(&passed.maker),
+    pub fn next(&self, book: &Book, side: Side) -> Option<Maker> {
+        match (self.passed.last(), &self.fired) {
+            (Some(passed), _) => book.depth.after(&passed.maker),
+            (None, Some(fired)) if fired.has_jumped => book.best_past_family(&fired.key, side),
+            (None, _) => book.depth.best(side),
         }
     }
 
@@ -66,7 +91,21 @@ impl OwnOrders {
 }
 
 impl Matcher<'_> {
-    pub(super) fn sender_of_held(&self, account: AccountId, order: OrderId) -> Sender {
+    /// For one try of a held `order` on `side`, which may cancel so many of its family's.
+    pub(super) fn own_orders_of_fired(
+        &self,
+        account: AccountId,
+        order: OrderId,
+        side: Side,
+        cancels: u32,
+    ) -> OwnOrders {
+        let (key, cancels) = (self.traders.accounts[account].key, Budget::new(cancels));
+        let fired = Fired { account, key, side, has_jumped: false, reads: 0, cancels };
+        let sender = self.sender_of_held(account, order);
+        OwnOrders { sender, fired: Some(Box::new(fired)), ..OwnOrders::default() }
+    }
+
+    fn sender_of_held(&self, account: AccountId, order: OrderId) -> Sender {
         let account = &self.traders.accounts[account];
         match account.options.as_ref().and_then(|it| it.of_agents.agent_of(order)) {
             Some(agent) => Sender::Agent(agent),
@@ -79,7 +118,7 @@ impl Matcher<'_> {
 
     /// Passes over an order that would be cancelled for `change`, if it is one to spare.
     pub(super) fn pass_own(
-        &self,
+        &mut self,
         own: &mut OwnOrders,
         taker: AccountId,
         maker: Maker,
@@ -88,24 +127,90 @@ impl Matcher<'_> {
         if change != OrderChange::SelfTrade {
             return false;
         }
-        let owner = maker.order.account;
-        let stays = owner != taker
-            && match own.sender {
-                Sender::Owner => false,
-                Sender::Agent(agent) => !self.account(owner).allows(&agent),
-                Sender::Unknown => true,
-            };
+        if let Some(fired) = &mut own.fired {
+            self.jump_over_family(fired, maker);
+            return true;
+        }
+        let stays = !self.may_cancel(own.sender, taker, maker.order.account);
         let passes = stays || own.are_spared;
         own.passed.extend(passes.then_some(Passed { maker, stays }));
         passes
     }
 
-    /// Must be called before an order fills or rests.
+    fn may_cancel(&self, sender: Sender, taker: AccountId, owner: AccountId) -> bool {
+        owner == taker
+            || match sender {
+                Sender::Owner => true,
+                Sender::Agent(agent) => self.account(owner).allows(&agent),
+                Sender::Unknown => false,
+            }
+    }
+
+    fn is_of_family(&self, fired: &Fired, maker: &Maker) -> bool {
+        self.traders.accounts[maker.order.account].key.is_related_to(&fired.key)
+    }
+
+    /// Has the book remember that its family's orders reach `first`, and as far beyond as it may read.
+    #[cold]
+    fn jump_over_family(&mut self, fired: &mut Fired, first: Maker) {
+        let (mut last, before) = (first, fired.reads);
+        if !self.book.family_runs.covers(&fired.key, &first) {
+            while fired.reads < READS_MAX
+                && let Some(next) = self.book.depth.after(&last)
+                && self.is_of_family(fired, &next)
+            {
+                (last, fired.reads) = (next, fired.reads + 1);
+            }
+        }
+        fired.has_jumped = true;
+        self.book.family_runs.extend(
+            &fired.key,
+            &last,
+            (fired.reads - before).into(),
+            self.shared.now,
+        );
+    }
+
+    /// Must be called before an order fills or rests at `price`.
     #[inline]
-    pub(super) fn cancel_own_orders(&mut self, own: &mut OwnOrders) {
+    pub(super) fn cancel_own_orders(&mut self, own: &mut OwnOrders, price: Price) {
         own.are_spared = false;
         for Passed { maker, .. } in own.passed.extract_if(.., |it| !it.stays) {
             self.cancel_order(maker.order.account, &self.order_of(&maker), OrderChange::SelfTrade);
         }
+        // Any that are left stay, and the order fills past them.
+        _ = self.cancel_jumped(own, price);
+    }
+
+    /// Refuses an order that would rest at `price` across one of its family's.
+    pub(super) fn check_way_to_rest(
+        &mut self,
+        own: &mut OwnOrders,
+        price: Price,
+    ) -> Result<(), Refusal> {
+        own.require_none_stays()?;
+        self.cancel_jumped(own, price)
+    }
+
+    /// Cancels what a fired order has jumped over on its way to `price`, best first. It stops at the
+    /// first that its sender may not cancel, or when it has no steps left.
+    #[inline]
+    fn cancel_jumped(&mut self, own: &mut OwnOrders, price: Price) -> Result<(), Refusal> {
+        let Some(fired) = own.fired.as_mut().filter(|it| it.has_jumped) else { return Ok(()) };
+        while let Some(maker) = self.book.depth.best(fired.side.opposite())
+            && is_within(fired.side, maker.price, price)
+            && self.is_of_family(fired, &maker)
+        {
+            let (owner, order) = (maker.order.account, self.order_of(&maker));
+            let void = self.why_void(owner, &order);
+            if void.is_none() && !self.may_cancel(own.sender, fired.account, owner) {
+                return Err(Refusal::WouldCross);
+            }
+            if !fired.cancels.step() {
+                return Err(Refusal::MarketBusy);
+            }
+            self.cancel_order(owner, &order, void.unwrap_or(OrderChange::SelfTrade));
+        }
+        Ok(())
     }
 }

@@ -175,6 +175,9 @@ impl Edit {
     ) {
         match self {
             Self::Shrink { maker, by } => {
+                if *by == maker.order.size {
+                    book.family_runs.remove(maker);
+                }
                 let Some(size) = book.depth.shrink(maker, *by) else { return };
                 push_with(events, || Event::Level {
                     market,

@@ -27,6 +27,13 @@ impl Matcher<'_> {
         match Maker::of(id, order) {
             Some(maker @ Maker { side, price, .. }) => {
                 let size = self.book.depth.add(&maker);
+                if !self.book.family_runs.is_empty() {
+                    self.book.family_runs.add(
+                        &self.traders.accounts[id].key,
+                        &maker,
+                        self.shared.now,
+                    );
+                }
                 let market = self.id();
                 push_with(&mut self.sheet.events, || Event::Level { market, side, price, size });
             }

@@ -28,7 +28,8 @@ use crate::{MAKERS_ASSURED, MAKERS_MAX};
 
 /// A turn moves an order between several indexes, apart from the makers that it meets.
 const TURN_STEPS: usize = 2;
-/// An account has at most this many orders tried out of turn, so that many cannot put off its liquidation.
+/// An account has this many orders tried out of turn, or one in each market, so that many cannot put
+/// off its liquidation.
 const OUT_OF_TURN_MAX: u32 = 64;
 
 impl Books {
@@ -69,27 +70,49 @@ impl Exchange<'_> {
         }
     }
 
-    /// Fires out of turn what is due in the markets where an account has a position.
+    /// The open markets where an account has a position, and a held order that this block has yet to try.
+    pub(crate) fn markets_with_due_orders(&self, id: AccountId) -> BTreeSet<MarketId> {
+        let account = &self.traders.accounts[id];
+        let is_due = |market: &MarketId| {
+            self.shared.listings[*market].is_open()
+                && account.net(*market).size != Size::ZERO
+                && self.has_untried_order(id, *market)
+        };
+        account.quotes().filter(|it| it.open > 0).map(|it| it.market).filter(is_due).collect()
+    }
+
+    fn has_untried_order(&self, id: AccountId, market: MarketId) -> bool {
+        let due = Due::with_retries(self.shared.listings[market].mark(), self.shared.now);
+        let (stops, position) = (&self.books[market].stops, self.traders.accounts[id].net(market));
+        // A stop that was ahead of its entry stays parked until its next turn.
+        stops.due_order(id, due, |_| true).is_some()
+            || position.size != Size::ZERO && stops.has_parked(id, position.closing_side())
+    }
+
+    /// Tries an account's due orders out of turn, with its `markets` taking turns. There may be no later
+    /// try, so together they may meet as many makers as any order, however little is left of `budget`.
     pub(crate) fn fire_triggers_of(
         &mut self,
         context: &mut Context,
         id: AccountId,
+        markets: BTreeSet<MarketId>,
         budget: &mut Budget,
     ) {
         self.follow_up(context);
-        let (account, mut tries) = (&self.traders.accounts[id], Budget::new(OUT_OF_TURN_MAX));
-        let is_held = |it: &MarketId| {
-            account.net(*it).size != Size::ZERO && self.shared.listings[*it].is_open()
-        };
-        for market in BTreeSet::from_iter(account.quotes().map(|it| it.market).filter(is_held)) {
-            let due = Due::at(self.shared.listings[market].mark(), self.shared.now);
-            while self.books[market].stops.due_order(id, due, |_| true).is_some() && tries.step() {
+        let mut markets = VecDeque::from_iter(markets);
+        let mut tries = Budget::new(OUT_OF_TURN_MAX.max(markets.len() as u32));
+        let mut own = Budget::new(MAKERS_MAX);
+        while let Some(market) = markets.pop_front() {
+            if self.has_untried_order(id, market) && tries.step() {
+                let due = Due::with_retries(self.shared.listings[market].mark(), self.shared.now);
                 self.books[market].stops.enqueue(id);
-                self.in_market(context, market, |matcher| matcher.serve(id, due, budget));
+                self.in_market(context, market, |matcher| matcher.serve(id, due, &mut own));
                 self.follow_up(context);
                 self.books.note_stops(market);
+                markets.push_back(market);
             }
         }
+        budget.spend(own.spent() as usize);
     }
 }
 
@@ -238,19 +261,10 @@ impl Matcher<'_> {
             order.kind = OrderKind::Market { slippage: market.terms.band };
         }
         let steps = (budget.left() as u32).clamp(MAKERS_ASSURED, MAKERS_MAX);
-        let sender = self.sender_of_held(id, rest.id);
-        let mut try_with = |own| {
-            let mut makers = Budget::new(steps);
-            let ran = self.run_fired(id, Ticket { order, ..*rest }, own, &mut makers);
-            budget.spend(makers.spent() as usize);
-            (ran, makers.is_spent())
-        };
-        // Its owner's orders must not keep it from the makers behind them, so those go if they use up its steps.
-        let ran = match try_with(OwnOrders::spared(sender)) {
-            (ran, false) => ran,
-            (Ok(ran), true) if ran.1.filled + ran.0.order.size > Size::ZERO => Ok(ran),
-            _ => try_with(OwnOrders::of(sender)).0,
-        };
+        let (own, mut makers) =
+            (self.own_orders_of_fired(id, rest.id, order.side, steps), Budget::new(steps));
+        let ran = self.run_fired(id, Ticket { order, ..*rest }, own, &mut makers);
+        budget.spend(makers.spent() as usize);
         match ran {
             Err(Halt::Contested) => unreachable!("stops fire while their market is alone"),
             Err(Halt::Refused(refusal)) => (None, Some(refusal)),
@@ -274,7 +288,9 @@ impl Matcher<'_> {
             self.check_margin(id, &ticket.order, limit)?;
         }
         let mut running = self.prepare(id, ticket, limit, None, own, makers)?;
-        Ok((self.run(&mut running, makers)?, running.taken))
+        let after = self.run(&mut running, makers)?;
+        makers.spend(running.own.extra_steps() as usize);
+        Ok((after, running.taken))
     }
 }
 

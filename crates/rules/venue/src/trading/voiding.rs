@@ -31,16 +31,17 @@ const LEVEL_WORK: usize = 96;
 
 impl AccountMut<'_> {
     /// Voids the account's orders in one market or in all, and returns how many were open. The caller
-    /// must have them removed. A dead-man's switch leaves the orders that protect a position.
+    /// must have them removed. A dead-man's switch and a liquidation leave the orders that protect a position.
     fn void(
         &mut self,
         context: &mut Context,
         market: Option<MarketId>,
         change: OrderChange,
     ) -> u32 {
+        let spares_stops = matches!(change, OrderChange::DeadMansSwitch | OrderChange::Liquidation);
         let covers = |quote: &Quote| {
             market.is_none_or(|market| market == quote.market)
-                && !(change == OrderChange::DeadMansSwitch && quote.purpose.is_protective())
+                && !(spares_stops && quote.purpose.is_protective())
         };
         let voided = self.account.void_quotes(covers, change, &self.shared.listings);
         if voided > 0 {
@@ -103,14 +104,14 @@ impl AccountMut<'_> {
 }
 
 impl Exchange<'_> {
-    /// Voids the orders of an account that is being closed, and removes the first few.
+    /// Voids the orders of an account that is being closed, but for its stops, and removes the first few.
     pub(crate) fn clear_orders(
         &mut self,
         context: &mut Context,
         id: AccountId,
         budget: &mut Budget,
     ) {
-        if self.traders.accounts[id].open_orders == 0 {
+        if !self.traders.accounts[id].has_unprotective_orders() {
             return;
         }
         self.edit_orders(context, id, |owner, context, requests| {

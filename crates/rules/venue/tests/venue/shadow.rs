@@ -251,8 +251,9 @@ impl Shadow {
             Event::OrdersVoided { account, market, change } => {
                 let Rebuilt { orders, void, protective, .. } = self.of(account);
                 let voided = orders.iter().filter(|it| market.is_none_or(|id| id == it.1.market));
-                let stays =
-                    |id: &OrderId| change == OrderChange::DeadMansSwitch && protective.contains(id);
+                let spares =
+                    matches!(change, OrderChange::DeadMansSwitch | OrderChange::Liquidation);
+                let stays = |id: &OrderId| spares && protective.contains(id);
                 void.extend(voided.map(|(id, _)| *id).filter(|id| !stays(id)));
             }
             Event::GroupCancelled { account, group, .. } => {

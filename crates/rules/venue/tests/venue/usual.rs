@@ -13,6 +13,15 @@ pub fn usual() -> Desk {
     usual_with(2, |_| {})
 }
 
+/// The same with margins of 5% and 2.5%.
+pub fn usual_at_high_leverage() -> Desk {
+    usual_with(2, |deployment| {
+        for market in &mut deployment.markets {
+            (market.initial_margin, market.maintenance_margin) = (n("0.05"), n("0.025"));
+        }
+    })
+}
+
 pub fn usual_with(markets: u16, change: impl FnOnce(&mut Deployment)) -> Desk {
     Desk::with(|deployment| {
         let market = |id| Market {

@@ -19,7 +19,7 @@ pub struct OptionArgs {
     #[arg(long, value_name = "MARK", group = "bracket")]
     bracket_stop: Option<Price>,
     /// How much worse than the mark those closes may fill
-    #[arg(long, value_name = "SHARE", default_value = "0.05", requires = "bracket")]
+    #[arg(long, value_name = "SHARE", default_value_t = STOP_SLIPPAGE, requires = "bracket")]
     bracket_slippage: Rate,
     /// Hold this market order as a stop that follows the best mark, at this share of it
     #[arg(long, value_name = "SHARE", conflicts_with_all = ["price", "take_profit"])]
@@ -33,6 +33,10 @@ pub struct OptionArgs {
 }
 
 impl OptionArgs {
+    pub fn trails(&self) -> bool {
+        self.trail.is_some()
+    }
+
     /// An expiry counts from the venue's clock, which may differ from this machine's.
     pub async fn read(&self, trader: &Trader) -> Outcome<OrderOptions> {
         let bracket = Bracket {

@@ -50,9 +50,9 @@ pub struct Order {
     /// Refuse the order if it would fill at once
     #[arg(long, requires = "price", conflicts_with = "ioc")]
     post_only: bool,
-    /// For a market order: how much worse than the mark it may fill
-    #[arg(long, value_name = "SHARE", default_value = "0.01", conflicts_with = "price")]
-    slippage: Rate,
+    /// For a market order: how much worse than the mark it may fill [default: 0.05 with --stop or --trail, otherwise 0.01]
+    #[arg(long, value_name = "SHARE", conflicts_with = "price")]
+    slippage: Option<Rate>,
     /// Never grow or flip the position, and end with it
     #[arg(long)]
     reduce_only: bool,
@@ -114,8 +114,11 @@ impl Order {
             Direction::Buy => Side::Buy,
             Direction::Sell => Side::Sell,
         };
+        let is_stop = self.stop.is_some() || self.options.trails();
+        let slippage =
+            self.slippage.unwrap_or(if is_stop { STOP_SLIPPAGE } else { MARKET_SLIPPAGE });
         let kind = match self.price {
-            None => OrderKind::Market { slippage: self.slippage },
+            None => OrderKind::Market { slippage },
             Some(price) if self.ioc => OrderKind::ImmediateOrCancel { price },
             Some(price) if self.post_only => OrderKind::PostOnly { price },
             Some(price) => OrderKind::Limit { price },
@@ -257,5 +260,25 @@ impl DeadMansSwitch {
             None => "The switch is off.".to_owned(),
         };
         output.show(&json!({ "after": self.after }), text)
+    }
+}
+
+#[test]
+fn a_stop_may_slip_as_far_as_a_liquidation_by_default() {
+    use clap::{Args, FromArgMatches};
+
+    let band = Market::standard(MarketId(0), "BTC").band;
+    for (flags, slippage) in [
+        ("--stop 90", band),
+        ("--trail 0.02", band),
+        ("--stop 90 --slippage 0.002", Rate(2_000)),
+        ("--take-profit 110", Rate(10_000)),
+        ("--reduce-only", Rate(10_000)),
+    ] {
+        let line = format!("order sell BTC 1 --key unused {flags}");
+        let matches =
+            Order::augment_args(clap::Command::new("order")).get_matches_from(line.split(' '));
+        let order = Order::from_arg_matches(&matches).unwrap().in_market(MarketId(0));
+        assert_eq!(order.kind, OrderKind::Market { slippage }, "{flags}");
     }
 }
