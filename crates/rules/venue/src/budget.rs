@@ -78,6 +78,10 @@ const BLOCK_ASSURED_MAX: u32 = 2 * BLOCK_ASSURED_SHARED;
 
 /// Looking at this many accounts takes about as long as one fill.
 pub(crate) const VISITS_PER_STEP: usize = 16;
+/// Skipping this many orders of a book takes about as long as one fill.
+pub(crate) const READS_PER_STEP: u32 = 64;
+/// The most orders that one try of a fired order, or one side of a funding sample, skips.
+pub(crate) const READS_MAX: u32 = MAKERS_MAX * READS_PER_STEP;
 
 /// The block's allowance for background work, and the matching that it has done.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

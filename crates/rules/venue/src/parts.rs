@@ -89,6 +89,10 @@ pub(crate) struct Queues {
     /// The legs that all open entries could yet open.
     #[borsh(skip)]
     pub reserved_legs: u32,
+    /// If the last block had several rounds of orders: the last arrival of its first.
+    /// [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub first_round_ended: Option<u64>,
     /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.
     pub voiding: Queue,
     /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.

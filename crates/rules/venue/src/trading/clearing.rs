@@ -91,10 +91,12 @@ impl Matcher<'_> {
             return margin.map(|()| is_shared);
         }
 
+        // A rebate is cut to what the taker can pay, and other markets may be spending that.
+        let may_overpay = is_shared && party.id == deal.taker.id && deal.maker.fee < Usd::ZERO;
         let size = side.signed(deal.size);
         let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
         if loss <= Usd::ZERO {
-            return Ok(false);
+            return Ok(may_overpay);
         }
         let standing = self.standing(party.id);
         let withheld = account.with_staged(|it| it.withheld_credit());
@@ -109,7 +111,7 @@ impl Matcher<'_> {
         }
         // Another market may be spending all that is above initial margin.
         let frees_its_loss = keeps_ratio && -change <= now.initial - then.initial;
-        Ok(is_shared && !frees_its_loss)
+        Ok(may_overpay || is_shared && !frees_its_loss)
     }
 
     /// Checks an order that admission has not, or that has filled since. It needs no share, as it adds

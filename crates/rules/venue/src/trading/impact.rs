@@ -12,7 +12,7 @@ use super::fills::Deal;
 use super::matcher::Matcher;
 use super::matching::Offer;
 use crate::MAKERS_MAX;
-use crate::budget::Budget;
+use crate::budget::{Budget, READS_MAX, READS_PER_STEP};
 use crate::funding::Sampling;
 use crate::math::mul_div_ceil;
 use crate::state::account::{AccountId, FUND};
@@ -84,8 +84,14 @@ impl Matcher<'_> {
         let (mark, lot) = (self.market.mark(), self.market.terms.lot);
         let mut next = self.book.depth.best(side).filter(|it| !is_within(side, it.price, mark));
         let (mut left, mut size, mut cost) = (IMPACT_NOTIONAL.0 * MICRO, 0, 0);
+        let (last, mut skipped) = (self.last_arrival_to_count(sampling), 0);
         for _ in 0..MAKERS_MAX {
-            let maker = next?;
+            while let Some(late) = next.filter(|it| it.order.arrival > last && skipped < READS_MAX)
+            {
+                (next, skipped) = (self.book.depth.after(&late), skipped + 1);
+                budget.spend(usize::from(skipped.is_multiple_of(READS_PER_STEP)));
+            }
+            let maker = next.filter(|it| it.order.arrival <= last)?;
             budget.spend(1);
             next = self.book.depth.after(&maker);
             let (price, owner, order) = (maker.price, maker.order.account, self.order_of(&maker));
@@ -109,9 +115,6 @@ impl Matcher<'_> {
                 }
             };
             self.fill_on_trial(&deal, &order, trial);
-            if sampling.arrived_by.is_some_and(|last| order.arrival > last) {
-                continue;
-            }
             let part = deal.size.wide().min(needed);
             (size, cost) = (size + part, cost + part * price.wide());
             left -= part * price.wide();
@@ -121,6 +124,13 @@ impl Matcher<'_> {
         }
         trial.is_out_of_steps = true;
         None
+    }
+
+    /// Takers run in a block's first round, unless they wait for their own orders. So an order from a
+    /// later round, which the next block may cancel ahead of its takers, has not been on offer yet.
+    fn last_arrival_to_count(&self, sampling: Sampling) -> u64 {
+        let limits = [sampling.arrived_by, self.traders.queues.first_round_ended];
+        limits.into_iter().flatten().min().unwrap_or(u64::MAX)
     }
 
     /// Whether what keeps an order from filling may be about to pass. Nobody has asked to trade, so it can stay.

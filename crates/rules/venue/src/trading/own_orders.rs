@@ -10,16 +10,11 @@ use wire::{Key, OrderChange, OrderId, Price, Refusal, Side};
 
 use super::matcher::Matcher;
 use crate::MAKERS_MAX;
-use crate::budget::Budget;
+use crate::budget::{Budget, READS_MAX, READS_PER_STEP};
 use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::depth::Maker;
 use crate::state::listings::is_within;
-
-/// Reading this many orders of a book takes about as long as one fill.
-const READS_PER_STEP: u32 = 64;
-/// The most of its family's orders that one try reads. The next try goes on from there.
-const READS_MAX: u32 = MAKERS_MAX * READS_PER_STEP;
 
 /// Who placed or last changed an order.
 #[derive(Clone, Copy, Default)]

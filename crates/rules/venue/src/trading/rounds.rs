@@ -62,11 +62,15 @@ impl Venue {
         let ids = self.traders.orders.ids;
         self.traders.orders.ids += u64::from(places);
         let mut is_first = true;
+        self.traders.queues.first_round_ended = None;
         while !backlogs.is_empty() {
             if has_others {
                 self.run_others(context, commands, &mut backlogs);
             }
             let counts = &mut self.traders.orders;
+            if !is_first {
+                self.traders.queues.first_round_ended.get_or_insert(counts.arrivals);
+            }
             let kept = counts.kept + u64::from(self.traders.queues.reserved_legs);
             let round = Round { ids, arrivals: counts.arrivals, places, kept, is_first };
             counts.arrivals += 3 * u64::from(places);

@@ -120,3 +120,27 @@ fn a_rebate_is_at_most_what_the_taker_can_pay() {
     desk.place('X', market_order(Sell, "100")).unwrap();
     assert_eq!((desk.position('X'), desk.risk().fund_value), (n("0"), before));
 }
+
+#[test]
+fn closes_in_several_markets_do_not_count_the_same_solvency_toward_their_rebates() {
+    let third = MarketId(2);
+    let mut desk = Desk::with(|it| {
+        (it.markets[0].taker_fee, it.markets[0].maker_fee) = (n("0.0005"), n("0.0002"));
+        it.markets.push(Market { id: third, name: "THIRD".into(), ..it.markets[0].clone() });
+    });
+    desk.join(&[('B', USD, "1000000"), ('X', ETH, "0.8")]);
+    desk.operate(tiers(&["0:0.0005:-0.0003"])).unwrap();
+    [BTC, third].into_iter().for_each(|market| desk.cross_in(market, 'X', 'B', "50"));
+    // With no price for its collateral `X` is not liquidated, and at 84.46 it has 1 left.
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(11));
+    desk.marks[third.index()] = n("84.46");
+    desk.mark("84.46");
+    let in_both = |order| {
+        trade([BTC, third].map(|market| Instruction::Place { order: NewOrder { market, ..order } }))
+    };
+    desk.run('B', in_both(limit(Buy, "50", "84.46"))).unwrap();
+    let before = desk.risk().fund_value;
+    desk.run('X', in_both(market_order(Sell, "50"))).unwrap();
+    assert_eq!((desk.account('X').positions, desk.risk().fund_value), (vec![], before));
+}

@@ -149,3 +149,46 @@ fn funding_that_waited_for_a_price_is_paid_on_that_price() {
         assert_eq!(desk.events.iter().find_map(payment), Some(n(paid)));
     }
 }
+
+/// A command that cancels `A`'s bids in a block's first round, and places `bids` in a later one.
+fn flicker(bids: NewOrder, count: usize) -> Action {
+    let cancel = Instruction::CancelAll { market: None };
+    let filler = Instruction::Place { order: limit(Buy, "1", "50") };
+    trade(
+        [cancel, filler, cancel].into_iter().chain(vec![Instruction::Place { order: bids }; count]),
+    )
+}
+
+#[test]
+fn a_bid_that_is_away_whenever_takers_run_sets_no_premium() {
+    let mut desk = traders();
+    start_afresh(&mut desk);
+    let taker = NewOrder {
+        kind: OrderKind::ImmediateOrCancel { price: n("101") },
+        ..limit(Sell, "1", "101")
+    };
+    for _ in 0..200 {
+        let commands =
+            vec![(key('A'), flicker(limit(Buy, "60", "104"), 1)), (key('B'), place(taker))];
+        assert_eq!(code(placed(desk.block_after(PACE, commands).remove(1))), "no_liquidity");
+        assert_eq!(desk.book(BTC).bids[0].price, n("104"));
+    }
+    assert_eq!(rate(&desk), INTEREST);
+    // It counts once it stays.
+    assert_eq!(steady_rate(&mut desk), n("0.0395"));
+}
+
+#[test]
+fn bids_that_are_away_whenever_takers_run_hide_no_premium() {
+    let mut desk = traders();
+    desk.shadow = None;
+    desk.place('B', limit(Buy, "60", "104")).unwrap();
+    start_afresh(&mut desk);
+    let mut commands = vec![(key('A'), flicker(limit(Buy, "0.1", "104.5"), 1))];
+    commands.extend(vec![(key('A'), place_many(100, limit(Buy, "0.1", "104.5"))); 12]);
+    for _ in 0..50 {
+        desk.block_after(PACE, commands.clone());
+    }
+    assert_eq!(desk.account('A').orders.len(), 1_201);
+    assert_eq!(rate(&desk), n("0.0395"));
+}
