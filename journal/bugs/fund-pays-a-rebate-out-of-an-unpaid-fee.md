@@ -8,6 +8,6 @@
 
 **Fix.** From version 5, a rebate is also at most the taker's solvency after the trade and before its fee.
 
-**Cost.** Such a maker gets less. A reducing fill with a rebate values the taker once more. Markets match side by side, so closes in several of them in one block each count the same solvency.
+**Cost.** Such a maker gets less. A reducing fill with a rebate values the taker once more. In version 5, closes in several markets in one block each counted the same solvency, since markets match side by side. From version 6, a close that pays a rebate and lacks margin waits until its market is alone.
 
-**Test.** `a_rebate_is_at_most_what_the_taker_can_pay`, and the audit's `a_rebate_may_be_cut_to_what_its_taker_can_pay`.
+**Test.** `a_rebate_is_at_most_what_the_taker_can_pay`, `closes_in_several_markets_do_not_count_the_same_solvency_toward_their_rebates`, and the audit's `a_rebate_may_be_cut_to_what_its_taker_can_pay`.
