@@ -28,12 +28,8 @@ impl BorshSerialize for Venue {
         shared.keeps_lapsed_on.serialize(writer)?;
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
-        (
-            &treasury.settlement.sampling,
-            &traders.queues.switches_in_outage,
-            traders.queues.first_round_ended,
-        )
-            .serialize(writer)
+        (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
+        traders.queues.first_round_ended.serialize(writer)
     }
 }
 
@@ -51,11 +47,9 @@ impl BorshDeserialize for Venue {
             BorshDeserialize::deserialize_reader(reader)?;
         (venue.shared.old_prices, venue.traders.queues.proceeds) =
             BorshDeserialize::deserialize_reader(reader)?;
-        (
-            venue.treasury.settlement.sampling,
-            venue.traders.queues.switches_in_outage,
-            venue.traders.queues.first_round_ended,
-        ) = BorshDeserialize::deserialize_reader(reader)?;
+        (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
         Ok(venue)
     }
 }

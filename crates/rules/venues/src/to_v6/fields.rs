@@ -12,6 +12,8 @@ use borsh::BorshSerialize;
 use venue_v5::Venue;
 use venue_v5::parts::{Queues, Shared, Traders, Treasury};
 use venue_v5::state::account::Account;
+use venue_v5::state::book::Book;
+use venue_v5::state::books::Books;
 use venue_v5::state::claims::{Claimed, Place};
 use wire::Version;
 
@@ -42,7 +44,7 @@ pub(super) fn venue(old: &Venue) -> Fields {
         Version::V6,
         shared(&old.shared),
         traders(&old.traders),
-        old.books,
+        books(&old.books),
         treasury(&old.treasury),
         old.reporting,
         old.sweep,
@@ -54,7 +56,7 @@ pub(super) fn venue(old: &Venue) -> Fields {
         old.traders.queues.proceeds,
         old.treasury.settlement.sampling,
         old.traders.queues.switches_in_outage,
-        old.traders.queues.has_late_stops,
+        None::<u64>, // first_round_ended
     ]
 }
 
@@ -78,6 +80,23 @@ fn traders(old: &Traders) -> Fields {
 
 fn queues(old: &Queues) -> Fields {
     fields![old.trouble, old.swept, old.ageing, old.switches, old.alarms, old.trails, old.voiding]
+}
+
+fn books(old: &Books) -> Fields {
+    fields![Vec::from_iter(old.markets.iter().map(book)), old.next_to_fire]
+}
+
+fn book(old: &Book) -> Fields {
+    let family_runs: &[u8] = &[];
+    fields![
+        old.depth,
+        old.stops,
+        old.open_interest,
+        old.payers,
+        old.trades,
+        old.fund_risk,
+        family_runs
+    ]
 }
 
 fn treasury(old: &Treasury) -> Fields {
