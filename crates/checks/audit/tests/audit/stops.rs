@@ -97,7 +97,7 @@ fn a_stop_that_rested_before_an_upgrade_or_an_export_raises_no_alarm() {
 
 /// "long" is in breach at 93, and has a stop at `level`. There is a bid for all of its position.
 #[track_caller]
-fn check_liquidation(level: u64, finding: &str) {
+fn check_liquidation(level: u64, finding: &str, is_left_out: fn(&Event) -> bool) {
     for version in [Version::V5, Version::V6] {
         let mut world = crate::wrong_venues::long_and_short(version, |_| {});
         let kind = OrderKind::Market { slippage: STOP_SLIPPAGE };
@@ -111,7 +111,10 @@ fn check_liquidation(level: u64, finding: &str) {
         world.pass(3);
         assert_eq!(world.tape.audit().violations, []);
 
-        world.tape.of(VENUE).skip(begun).for_each(|it| it.block.version = Version::V6);
+        for record in world.tape.of(VENUE).skip(begun) {
+            record.block.version = Version::V6;
+            record.effects.events.retain(|it| !is_left_out(it));
+        }
         let report = world.tape.audit();
         let is_found = report.violations.iter().any(|it| it.detail.ends_with(finding));
         assert_eq!(is_found, version == Version::V5, "{report}");
@@ -120,10 +123,13 @@ fn check_liquidation(level: u64, finding: &str) {
 
 #[test]
 fn a_liquidation_that_cancels_a_stop() {
-    check_liquidation(90, "which protects a position");
+    check_liquidation(90, "which protects a position", |_| false);
 }
 
 #[test]
 fn a_liquidation_that_comes_before_a_due_stop() {
-    check_liquidation(98, "was tried");
+    // Without its removal, the stop seems to have been spared and not tried.
+    check_liquidation(98, "was tried", |it| {
+        matches!(it, Event::Order { change: OrderChange::Liquidation, .. })
+    });
 }
