@@ -90,10 +90,10 @@ pub(crate) struct Queues {
     /// The legs that all open entries could yet open.
     #[borsh(skip)]
     pub reserved_legs: u32,
-    /// Whether stops that a disputed outage or an awaited link held up may still be waiting.
+    /// If the last block had several rounds of orders: the last arrival of its first.
     /// [`stored`](crate::stored) saves it.
     #[borsh(skip)]
-    pub has_late_stops: bool,
+    pub first_round_ended: Option<u64>,
     /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.
     pub voiding: Queue,
     /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.

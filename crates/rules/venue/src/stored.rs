@@ -30,7 +30,7 @@ impl BorshSerialize for Venue {
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
-        traders.queues.has_late_stops.serialize(writer)
+        traders.queues.first_round_ended.serialize(writer)
     }
 }
 
@@ -51,7 +51,7 @@ impl BorshDeserialize for Venue {
             BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
-        venue.traders.queues.has_late_stops = bool::deserialize_reader(reader)?;
+        venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
         Ok(venue)
     }
 }
