@@ -27,6 +27,7 @@ use crate::shortfalls::Shortfalls;
 use crate::state::account::{AccountId, Accounts, BadDebt};
 use crate::state::awaited::AwaitedPrices;
 use crate::state::claims::Claims;
+use crate::state::lendable::Lendable;
 use crate::state::links::Links;
 use crate::state::listings::{AssetState, Listings};
 use crate::state::old_prices::OldPrices;
@@ -89,10 +90,10 @@ pub(crate) struct Queues {
     /// The legs that all open entries could yet open.
     #[borsh(skip)]
     pub reserved_legs: u32,
-    /// Whether stops that a disputed outage or an awaited link held up may still be waiting.
+    /// If the last block had several rounds of orders: the last arrival of its first.
     /// [`stored`](crate::stored) saves it.
     #[borsh(skip)]
-    pub has_late_stops: bool,
+    pub first_round_ended: Option<u64>,
     /// Those that may have void orders, or those of a cancelled group or a revoked agent, to remove.
     pub voiding: Queue,
     /// Those whose cash a write-down takes last. [`stored`](crate::stored) saves it.
@@ -130,7 +131,7 @@ pub(crate) struct Treasury {
     pub settlement: Settlement,
     pub calls: Calls,
     pub home_releases: HomeReleases,
-    pub repairs: Repairs,
+    pub repairs: Lendable<Repairs>,
     /// What this block has yet to add to the totals in `repairs`.
     #[borsh(skip)]
     pub uncounted: Vec<Count>,

@@ -31,6 +31,7 @@ mod omissions;
 mod order_options;
 mod orders;
 mod outlook;
+mod overtime;
 mod patrol;
 mod preferences;
 mod prices;
@@ -80,6 +81,7 @@ use self::old_prices::OldPrices;
 use self::omissions::Omissions;
 use self::order_options::Options;
 use self::orders::Orders;
+use self::overtime::StatedOvertimes;
 use self::patrol::Patrol;
 use self::prices::Reports;
 use self::proceeds::Proceeds;
@@ -152,6 +154,8 @@ pub struct Venue {
     #[borsh(skip)]
     unreported: Unreported,
     #[borsh(skip)]
+    stated_overtimes: StatedOvertimes,
+    #[borsh(skip)]
     seals: Seals,
     #[borsh(skip)]
     proceeds: Proceeds,
@@ -220,6 +224,8 @@ struct Open {
     last_taker: Option<Key>,
     /// Whether its order is, or may be, one that cannot cancel a relative's.
     taker_spares_relatives: bool,
+    /// Whether it is one that has fired, and so may also fill past its own account's.
+    taker_passes_its_own: bool,
     arrivals: Arrivals,
     /// The orders that its commands placed or amended, while a link was awaited.
     incoming: BTreeSet<OrderId>,
@@ -295,6 +301,7 @@ impl Venue {
             freed: FreedMargins::default(),
             falls: Falls::default(),
             unreported: Unreported::default(),
+            stated_overtimes: StatedOvertimes::default(),
             seals: Seals::default(),
             proceeds: Proceeds::founded(),
             old_prices: OldPrices::default(),

@@ -110,7 +110,8 @@ impl Traffic {
     /// Runs one more block on each of the `venues`, which must do the same with it.
     fn block(&mut self, venues: &mut [Versioned]) {
         self.context.block.stamp.0 += Span::millis(50).0;
-        (0..6).for_each(|_| _ = self.act(&venues[0]));
+        let shown = with_views(&venues[0]);
+        (0..6).for_each(|_| _ = self.act(&shown));
         let markets = vec![MarketPrice { market: BTC, price: Price::whole(100) }];
         let assets = vec![AssetPrice { asset: SALT, price: Price::whole(1) }];
         let (report, stamp) = (Action::Report { markets, assets }, self.context.block.stamp);
@@ -137,7 +138,12 @@ impl Traffic {
         let accounts = (0..TRADERS).map(|trader| Query::Account { account: key(trader) });
         let others =
             [Query::Risk, Query::Claims { from: 0 }, Query::Totals { peer: HOME, after: None }];
-        accounts.chain(others).map(|query| venue.query(self.context.clone(), &query)).collect()
+        let book = [Query::Book { market: BTC, depth: 20 }];
+        accounts
+            .chain(others)
+            .chain(book)
+            .map(|query| venue.query(self.context.clone(), &query))
+            .collect()
     }
 }
 
@@ -147,6 +153,13 @@ fn stored(venue: &mut Versioned) -> (Vec<u8>, table::Digest, u32) {
     let mut hashes = RowHashes::default();
     changes.step(venue.tables(), usize::MAX).store(&mut hashes, &mut std::io::sink()).unwrap();
     (encode(venue), hashes.digest(Default::default()), venue.counted_rows())
+}
+
+/// A copy that answers queries, which version 3 does not.
+fn with_views(venue: &Versioned) -> Versioned {
+    let mut copy = venue.clone();
+    copy.convert_to(Version::V4);
+    copy
 }
 
 fn reloaded(venue: &Versioned) -> Versioned {
@@ -181,7 +194,7 @@ fn check_conversion(from: Version, to: Version) {
                 stored(&mut old);
             }
         }
-        let (before, mut unprepared) = (traffic.views(&old), reloaded(&old));
+        let (before, mut unprepared) = (traffic.views(&with_views(&old)), reloaded(&old));
         unprepared.convert_to(to);
         // Loading builds every index afresh, and shares no code with the conversion.
         let mut venues = [reloaded(&unprepared), unprepared, conversion.finish(&mut old)];
@@ -205,4 +218,38 @@ fn check_conversion(from: Version, to: Version) {
         rounds_seen.insert(rounds.min(2));
     }
     assert_eq!(rounds_seen, [0, 1, 2].into());
+}
+
+#[test]
+fn void_orders_that_have_left_a_book_do_not_come_back() {
+    let (mut traffic, old) = Traffic::new(1, Version::V5);
+    let mut old = [old];
+    // These two never act at random.
+    let (maker, taker) = (TRADERS, TRADERS + 1);
+    [maker, taker].into_iter().for_each(|trader| traffic.lock(trader, 0));
+    (0..5).for_each(|_| traffic.block(&mut old));
+    let trade = |instructions| Action::Trade { account: None, instructions };
+    let place = |side, price| {
+        let kind = OrderKind::Limit { price: Price::whole(price) };
+        Instruction::Place { order: NewOrder::new(BTC, side, Size(100_000), kind) }
+    };
+    traffic.send(key(maker), trade(vec![place(Side::Sell, 104); 40]));
+    traffic.send(key(taker), trade(vec![place(Side::Sell, 105)]));
+    traffic.block(&mut old);
+    traffic.context.allowance = 1;
+    traffic.send(key(maker), trade(vec![Instruction::CancelAll { market: None }]));
+    traffic.block(&mut old);
+    traffic.send(key(taker), trade(vec![place(Side::Buy, 104); 20]));
+    traffic.block(&mut old);
+
+    let [Versioned::V5(frozen)] = &old else { panic!("it runs version 5") };
+    assert!(!frozen.books[BTC].depth.set_aside.0.is_empty(), "no order was set aside");
+    let [mut venue] = old;
+    let before = traffic.views(&venue);
+    venue.convert_to(Version::V6);
+    assert_eq!(traffic.views(&venue), before);
+
+    (traffic.context.version, traffic.context.allowance) = (Version::V6, 200);
+    let mut venues = [reloaded(&venue), venue];
+    (0..5).for_each(|_| traffic.block(&mut venues));
 }
