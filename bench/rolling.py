@@ -21,7 +21,7 @@ from roles import show_result
 
 LEDGERS = ["tidewater", "ledger1", "ledger2", "ledger3"]
 SEATS = range(5)
-VERSION = 5
+VERSION = 6
 FOUND = Path(__file__).parent.parent / "scripts/found-rehearsal"
 
 

@@ -2,6 +2,7 @@
 //!
 //! The scripts in `fixtures/` tell each folder's story.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 
@@ -13,7 +14,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::process::Child;
 use wire::stream::{Request, Response};
-use wire::{LedgerId, Record, Refusal, Version, decode};
+use wire::{Done, LedgerId, Operation, Record, Refusal, Version, decode};
 
 use crate::harness::*;
 use crate::shell::Shell;
@@ -114,7 +115,51 @@ async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
     let (whole, resumed) =
         (shell.json("audit").await, shell.json("audit --state audit.state").await);
     assert_eq!((fills(whole), fills(resumed)), (fills(said_json("audit")) + 2, 2));
+    activate_and_trade(&shell, "ann").await;
     assert_eq!(up.end(Signal::INT).await, Some(0));
+}
+
+/// Takes every ledger to the newest rules. Then `buyer` trades with a newcomer, and the audit of all
+/// blocks must be clean. An oracle must be running.
+async fn activate_and_trade(shell: &Shell, buyer: &str) {
+    let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
+    let client = Client::new(Host::real(), site.deployment().clone());
+    for ledger in client.ledgers() {
+        let operators = site.operators(ledger.id()).unwrap();
+        let active = ledger.versions().await.unwrap().value.active;
+        for next in active + 1..=Version::CURRENT.number() {
+            let activation = Operation::Activate { version: next.try_into().unwrap() };
+            let signed = ledger.sign_operation(&operators, activation).await.unwrap();
+            let submit = async || ledger.submit(signed.clone()).await.map(|it| it.outcome);
+            becomes(Ok(Ok(Done::Accepted)), submit).await;
+        }
+        assert_eq!(ledger.versions().await.unwrap().value.active, Version::CURRENT.number());
+    }
+
+    for line in ["keys new", "faucet SALT 100000", "lock SALT 100000"] {
+        shell.text(&format!("{line} --key new.key")).await;
+    }
+    let mark = client.venue().listings().await.unwrap().value.markets[0].mark.unwrap();
+    order(shell, &format!("sell BTC 0.01 --price {mark} --key new.key")).await;
+    let bought = order(shell, &format!("buy BTC 0.01 --slippage 0.05 --key {buyer}.key")).await;
+    assert!(bought.contains("0.01 filled"), "{bought}");
+
+    let audited = shell.json("audit").await;
+    assert_eq!((&audited["violations"], &audited["partial"]), (&json!([]), &json!([])));
+}
+
+/// Places an order, once prices and links are fresh again, and gives what was printed.
+async fn order(shell: &Shell, arguments: &str) -> String {
+    let printed = Cell::new(String::new());
+    let is_placed = async || {
+        let output = shell.run(&format!("order {arguments}")).await;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || complaint.contains("_stale"), "{complaint}");
+        printed.set(String::from_utf8(output.stdout).unwrap());
+        output.status.success()
+    };
+    becomes(true, is_placed).await;
+    printed.take()
 }
 
 /// Each ledger's records in a saved audit, by number. It holds some of them twice.
@@ -142,7 +187,24 @@ async fn assert_anns_orders_rest(shell: &Shell) {
     assert_eq!(orders(&shell.json("account --key ann.key").await), orders(&before));
 }
 
-/// Starts a killed folder whose blocks are of `version`, and checks it before and after the switch.
+/// Checks Bob's position, bracket legs, trailing stop and group, and the entry whose legs still wait.
+async fn assert_bobs_stops_stand(shell: &Shell) {
+    let before: Value =
+        serde_json::from_slice(&fs::read(shell.path().join("bob.account")).unwrap()).unwrap();
+    let holdings = |said: &Value| {
+        let account = &said["account"];
+        let mut orders = account["orders"].clone();
+        assert_eq!(orders.as_array().unwrap().len(), 4);
+        // The last is the trailing stop, which follows the mark.
+        orders[3]["order"]["trigger"]["mark"].take();
+        let position = &account["positions"][0];
+        let options = [&account["order_options"], &account["groups"]];
+        json!([orders, options, position["size"], position["cost"]])
+    };
+    assert_eq!(holdings(&shell.json("account --key bob.key").await), holdings(&before));
+}
+
+/// Starts a killed folder whose blocks are of `version`, and checks it under those rules and the newest.
 async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
     let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
     let deployment = site.deployment();
@@ -178,6 +240,10 @@ async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
     assert!(remade > 10, "{remade}");
 
     assert_anns_orders_rest(shell).await;
+    let has_bob = version >= Version::V4;
+    if has_bob {
+        assert_bobs_stops_stand(shell).await;
+    }
 
     // What was in flight lands, Saltmarsh's handover included.
     let client = Client::new(host, deployment.clone());
@@ -199,6 +265,18 @@ async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
     let audited = shell.json("audit").await;
     assert_eq!((&audited["violations"], &audited["partial"]), (&json!([]), &json!([])));
     assert!(audited["coverage"]["seizures"].as_u64() > Some(10), "{audited}");
+
+    let liens = async || {
+        let held = shell.json("collateral --key ann.key").await;
+        let liens = held["liens"].as_array().unwrap().iter().map(|it| &it["lien"]);
+        Vec::from_iter(liens.map(|it| json!([it["id"], it["expiry"], it["end"]])))
+    };
+    let before = liens().await;
+    activate_and_trade(shell, "ann").await;
+    assert_eq!(liens().await, before);
+    if has_bob {
+        assert_bobs_stops_stand(shell).await;
+    }
     up
 }
 
@@ -218,6 +296,16 @@ async fn a_folder_killed_under_version_2_keeps_its_history_receipts_and_saved_au
 #[tokio::test]
 async fn a_folder_killed_under_version_3_keeps_its_history_receipts_and_saved_audit() {
     assert_killed_folder_keeps_its_past("killed-8ab3d3f", Version::V3, 618).await;
+}
+
+#[tokio::test]
+async fn a_folder_killed_under_version_4_keeps_its_history_receipts_and_saved_audit() {
+    assert_killed_folder_keeps_its_past("killed-7ec0a142", Version::V4, 672).await;
+}
+
+#[tokio::test]
+async fn a_folder_killed_under_version_5_keeps_its_history_receipts_and_saved_audit() {
+    assert_killed_folder_keeps_its_past("killed-a54a5ae5", Version::V5, 616).await;
 }
 
 async fn assert_killed_folder_keeps_its_past(fixture: &str, version: Version, audited_fills: u64) {

@@ -1,7 +1,6 @@
-//! Rolling upgrades from the real releases, under load.
+//! A rolling upgrade from the real previous release, under load.
 //!
-//! `TIDEWATER_RELEASES` names the folder of their programs, which `.ci/run` builds. Ferrow, the relay
-//! and the maker run the release throughout.
+//! `TIDEWATER_RELEASES` names the folder of its program, which `.ci/run` builds.
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -22,32 +21,22 @@ use super::*;
 use crate::gateway::web::scrape;
 use crate::shell::{PROGRAM, signal};
 
+const RELEASE: &str = "a54a5ae5";
 const GATEWAY: Process = Process::Gateway(0);
+const FERROW: LedgerId = LedgerId(2);
 
 /// A cluster that the release founded, with two traders on each collateral ledger.
 struct Upgrade {
     rig: Rig,
     old: PathBuf,
-    /// The release's version of the rules, and the next to activate.
-    from: Version,
-    next: Cell<Version>,
     /// How often each trader has locked, traded and released.
     rounds: [Cell<u64>; 4],
 }
 
 #[tokio::test]
-#[ignore = "needs the program of release 0.2.0, in TIDEWATER_RELEASES"]
-async fn ledgers_of_0_2_0_are_upgraded_and_activated_while_they_trade() {
-    upgrade_while_trading(Upgrade::found("8ab3d3f9", Version::V3).await).await;
-}
-
-#[tokio::test]
-#[ignore = "needs the program of release 0.3.0, in TIDEWATER_RELEASES"]
-async fn ledgers_of_0_3_0_are_upgraded_and_activated_while_they_trade() {
-    upgrade_while_trading(Upgrade::found("7ec0a142", Version::V4).await).await;
-}
-
-async fn upgrade_while_trading(upgrade: Upgrade) {
+#[ignore = "needs the program of release 0.4.0, in TIDEWATER_RELEASES"]
+async fn ledgers_of_the_previous_release_are_upgraded_and_activated_while_they_trade() {
+    let upgrade = Upgrade::found().await;
     tokio::select! {
         () = upgrade.conduct() => {}
         _ = join_all((0..upgrade.rounds.len()).map(|it| upgrade.keep_trading(it))) => {}
@@ -57,10 +46,9 @@ async fn upgrade_while_trading(upgrade: Upgrade) {
 }
 
 impl Upgrade {
-    async fn found(commit: &str, from: Version) -> Self {
+    async fn found() -> Self {
         let releases = std::env::var("TIDEWATER_RELEASES").expect("TIDEWATER_RELEASES");
-        let old = format!("{releases}/tidewater-{commit}");
-        let next = Cell::new(Version::try_from(from.number() + 1).unwrap());
+        let old = format!("{releases}/tidewater-{RELEASE}");
         let (turn, folder, shell) = (turn().await, KeptOnFailure::new(), Shell::new());
         let mut up = shell.program(&old);
         up.args("up --json --ledgers 2 --no-oracle --no-maker --data".split(' '))
@@ -72,25 +60,23 @@ impl Upgrade {
         assert!(up.wait().await.unwrap().success());
         let cluster = Cluster::open(folder.path(), old.as_ref()).unwrap();
         let rig = Rig::around(cluster, folder, turn).await;
-        Self { rig, old: old.into(), from, next, rounds: Default::default() }
+        Self { rig, old: old.into(), rounds: Default::default() }
     }
 
     async fn conduct(&self) {
         let (rig, old, new) = (&self.rig, &*self.old, Path::new(PROGRAM));
-        let [from, newest] = [self.from, Version::CURRENT].map(Version::number);
+        let [from, newest] = [Version::PREVIOUS_RELEASE, Version::CURRENT].map(Version::number);
         let [upgraded, released] = [newest, from].map(|supported| [supported; KEYS]);
         let mut _oracle = self.start_oracle(old);
         [GATEWAY, Process::Maker].into_iter().for_each(|it| rig.cluster.start(it).unwrap());
         self.trading_goes_on().await;
+        self.both_programs_trade().await;
 
+        // The gateway, relay, oracle and maker are still the release's.
         for ledger in [SALTMARSH, VENUE] {
             self.roll(ledger).await;
         }
-        if self.from < Version::V4 {
-            rig.shell
-                .fails("standby --ledger ferrow --data other", 1, "replica_not_upgraded")
-                .await;
-        }
+        self.both_programs_trade().await;
         let standby = Standby::start(rig, VENUE, "standby").await;
         standby.passes(rig, "checked_block").await;
         self.succeeds(old, "audit").await;
@@ -98,54 +84,84 @@ impl Upgrade {
             self.versions().await,
             json!([[from, upgraded], [from, upgraded], [from, released]])
         );
-        rig.cluster.stop([GATEWAY]).await;
-        rig.cluster.start_with(new, GATEWAY).unwrap();
+
+        self.upgrade(GATEWAY).await;
+        self.both_programs_trade().await;
+        self.upgrade(Process::Maker).await;
+        _oracle = self.start_oracle(new);
         becomes(vec!["upgrade_unfinished".to_owned(); 2], || findings(&rig.shell, "")).await;
 
-        for version in from + 1..=newest {
-            self.next.set(version.try_into().unwrap());
-            self.activate_amid_crashes(SALTMARSH).await;
-            if self.next.get().changes_reports() {
-                self.assert_refused(VENUE, "a majority of the").await;
-                _oracle = self.start_oracle(new);
-            }
-            self.activate_amid_crashes(VENUE).await;
+        // Each party activates alone, so Ferrow and the relay stay behind for a while.
+        for ledger in [SALTMARSH, VENUE] {
+            self.activate_amid_crashes(ledger).await;
         }
         assert_eq!(
             self.versions().await,
             json!([[newest, upgraded], [newest, upgraded], [from, released]])
         );
-
+        self.upgrade(RELAY).await;
+        for seat in 0..KEYS as u8 {
+            self.upgrade_replica(FERROW, seat).await;
+        }
+        self.activate_amid_crashes(FERROW).await;
+        assert_eq!(self.versions().await, json!(vec![(newest, upgraded); 3]));
         standby.passes(rig, "checked_block").await;
         drop(standby);
 
         self.old_replica_stops_and_loses_nothing().await;
         self.old_replica_with_an_empty_disk_is_refused().await;
-        let advice = match self.from {
-            // 0.2.0 would ignore a refusal of its records, so there it can only fail to read one.
-            Version::V3 => ["upgrade", "the same version"],
-            _ => ["needs a newer Tidewater"; 2],
-        };
-        for (line, advice) in ["audit --from-now", "audit"].into_iter().zip(advice) {
-            let refusal = String::from_utf8(self.output(old, line).await.stderr).unwrap();
-            assert!(refusal.contains(advice), "{refusal}");
-        }
-        for line in ["keys new", "faucet SALT 1000", "lock SALT 1000", "order buy BTC 1", "account"]
-        {
-            self.succeeds(old, &format!("{line} --key old.key")).await;
-        }
-        let statement = async || self.succeeds(old, "statement --key old.key").await;
-        becomes(true, async || statement().await.contains(",fill,")).await;
+        let refusal = String::from_utf8(self.output(old, "audit").await.stderr).unwrap();
+        assert!(refusal.contains("needs a newer Tidewater"), "{refusal}");
+        self.trades(new, &self.through_gateway()).await;
         becomes(vec![], || findings(&rig.shell, "")).await;
+    }
+
+    /// Each release's command line, straight to the replicas and through the gateway.
+    async fn both_programs_trade(&self) {
+        for program in [&*self.old, PROGRAM.as_ref()] {
+            for route in ["", &self.through_gateway()] {
+                self.trades(program, route).await;
+            }
+        }
+    }
+
+    fn through_gateway(&self) -> String {
+        format!("--gateway {}", self.rig.cluster.gateway(0).unwrap().stream)
+    }
+
+    /// A new trader locks, buys, sells, and finds both fills in the gateway's history.
+    async fn trades(&self, program: &Path, route: &str) {
+        _ = fs::remove_file(self.rig.shell.path().join("new.key"));
+        self.succeeds(program, "keys new --key new.key").await;
+        let run = async |line: &str| {
+            self.succeeds(program, &format!("{line} --key new.key {route}")).await
+        };
+        run("faucet SALT 1000").await;
+        run("lock SALT 1000").await;
+        for side in ["buy", "sell"] {
+            let order = format!("order {side} BTC 1 --slippage 0.03");
+            becomes(true, async || run(&order).await.contains("1 filled")).await;
+        }
+        assert!(run("account").await.contains("SALT"));
+        let statement = || self.succeeds(program, "statement --key new.key");
+        becomes(2, async || statement().await.matches(",fill,").count()).await;
+    }
+
+    async fn upgrade(&self, process: Process) {
+        self.rig.cluster.stop([process]).await;
+        self.rig.cluster.start_with(PROGRAM.as_ref(), process).unwrap();
+        self.trading_goes_on().await;
+    }
+
+    async fn upgrade_replica(&self, ledger: LedgerId, seat: u8) {
+        self.rig.cluster.stop([replica(ledger, seat)]).await;
+        self.rejoin(ledger, seat, PROGRAM.as_ref()).await;
     }
 
     /// Upgrades the five replicas of `ledger`, with every mixture of programs on the way.
     async fn roll(&self, ledger: LedgerId) {
         let (rig, old, new) = (&self.rig, &*self.old, Path::new(PROGRAM));
-        let upgrade = async |seat| {
-            rig.cluster.stop([replica(ledger, seat)]).await;
-            self.rejoin(ledger, seat, new).await;
-        };
+        let upgrade = |seat| self.upgrade_replica(ledger, seat);
         for seat in 0..3 {
             upgrade(seat).await;
         }
@@ -157,6 +173,7 @@ impl Upgrade {
             fs::remove_dir_all(rig.site().data(replica(ledger, emptied))).unwrap();
             self.rejoin(ledger, emptied, program).await;
         }
+        self.both_programs_trade().await;
         self.assert_refused(ledger, "replica 3, replica 4").await;
         for seat in 3..5 {
             upgrade(seat).await;
@@ -180,7 +197,7 @@ impl Upgrade {
             replicas.iter().for_each(|it| rig.cluster.start_with(PROGRAM.as_ref(), *it).unwrap());
         };
         let operators = rig.site().operators(ledger).unwrap();
-        let activation = Operation::Activate { version: self.next.get() };
+        let activation = Operation::Activate { version: Version::CURRENT };
         let signed = rig.ledger(ledger).sign_operation(&operators, activation).await.unwrap();
         let replicas = rig.leader_first(ledger).await;
         let submit = async || rig.ledger(ledger).submit(signed.clone()).await.map(|it| it.outcome);
@@ -223,10 +240,7 @@ impl Upgrade {
     async fn assert_refused(&self, ledger: LedgerId, reason: &str) {
         convene(&self.rig, ledger);
         let propose = runbook("Upgrade a ledger").next();
-        let [newest, next] =
-            [Version::CURRENT, self.next.get()].map(|it| format!("activate {}", it.number()));
-        let propose = &propose.replace(&newest, &next);
-        run(&self.rig.shell, propose, &machine(&self.rig, ledger, 0)).await;
+        run(&self.rig.shell, &propose, &machine(&self.rig, ledger, 0)).await;
         let refusal = sign_and_submit(&self.rig).await.unwrap_err();
         assert!(refusal.contains(reason), "{refusal}");
     }
@@ -333,7 +347,7 @@ impl Upgrade {
     }
 
     async fn output(&self, program: &Path, line: &str) -> Output {
-        let output = self.rig.shell.program(&text(program)).args(line.split(' ')).output();
+        let output = self.rig.shell.program(&text(program)).args(line.split_whitespace()).output();
         tokio::time::timeout(PATIENCE, output).await.expect(line).unwrap()
     }
 
