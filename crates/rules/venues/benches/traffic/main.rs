@@ -1,0 +1,64 @@
+//! The venue alone, on generated traffic: how long its blocks and cuts take.
+//!
+//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v3]`. The scale multiplies the
+//! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
+//! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
+//! little to them. Builds with the same rules print the same digest of all events and results.
+//!
+//! `threads=N` gives the venue so many threads, and times are then by the clock. `ms=N` makes
+//! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
+//! `shards=N` divides every phase without threads, so that a profile shows what is serial.
+//! `v3` runs the frozen rules of version 3. The scenario `activation` times the move from those to version 4.
+
+mod activation;
+mod crowd;
+mod falls;
+mod loading;
+mod makers;
+mod recording;
+mod scenarios;
+mod timings;
+mod world;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use wire::Version;
+
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+fn main() -> Result<(), String> {
+    let mut scenario: fn(f64, Version) = scenarios::tour;
+    let (mut scale, mut version) = (1.0, Version::CURRENT);
+    for argument in std::env::args().skip(1).filter(|it| it != "--bench") {
+        match (argument.as_str(), argument.parse()) {
+            ("makers", _) => scenario = makers::run,
+            ("mass-cancel", _) => scenario = makers::mass_cancel,
+            ("tour", _) => scenario = scenarios::tour,
+            ("cascade", _) => scenario = scenarios::cascade,
+            ("worst-day", _) => scenario = scenarios::worst_day,
+            ("falls", _) => scenario = falls::run,
+            ("activation", _) => scenario = |scale, _| activation::run(scale),
+            ("loading", _) => scenario = loading::run,
+            ("v3", _) => version = Version::V3,
+            (named, _) if let Some(count) = named.strip_prefix("threads=") => {
+                let count =
+                    count.parse().map_err(|_| format!("{count} is no number of threads"))?;
+                timings::use_threads(count).map_err(|error| error.to_string())?;
+            }
+            (named, _) if let Some(count) = named.strip_prefix("shards=") => {
+                let count = count.parse().map_err(|_| format!("{count} is no number of shards"))?;
+                timings::use_shards(count).map_err(|error| error.to_string())?;
+            }
+            (named, _) if let Some(millis) = named.strip_prefix("ms=") => {
+                let millis = millis.parse().ok().filter(|it| [1, 2, 4, 5, 10].contains(it));
+                world::BLOCK_MILLIS.store(millis.ok_or("ms is 1, 2, 4, 5 or 10")?, Relaxed);
+            }
+            (_, Ok(number @ 0.001..=10.0)) => scale = number,
+            _ => return Err(format!("{argument} is no scenario, and no scale from 0.001 to 10")),
+        }
+    }
+    scenario(scale, version);
+    Ok(())
+}
