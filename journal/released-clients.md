@@ -1,5 +1,7 @@
 # Serving the clients of 0.2.0
 
+Release 0.5.0 [deleted all of this](one-earlier-release.md).
+
 ## The problem
 
 Version 4 of the rules adds events, refusals and fields. Borsh has no field names and no lengths, so a client of 0.2.0 that meets one

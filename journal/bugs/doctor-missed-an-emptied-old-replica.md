@@ -10,4 +10,4 @@
 
 **Cost:** One more call in the stream's protocol.
 
-**Test:** `ledgers_of_0_3_0_are_upgraded_and_activated_while_they_trade`.
+**Test:** `ledgers_of_the_previous_release_are_upgraded_and_activated_while_they_trade`.

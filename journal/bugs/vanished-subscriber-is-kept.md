@@ -11,5 +11,5 @@ even while a slow reader holds it up.
 
 **What failed on the way:** `TCP_USER_TIMEOUT` had [already been rejected](slow-link-after-a-cut-heals.md).
 
-**Test:** `a_subscriber_that_stops_pinging_is_dropped_unless_its_version_has_no_pings` and
+**Test:** `a_subscriber_that_stops_pinging_is_dropped` and
 `the_client_keeps_its_connection_while_it_only_reads_and_while_its_reader_stalls`.

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 use std::{env, fs, io, panic, thread};
 
-use tidewater_corpus::{Case, Restarts};
+use tidewater_corpus::{Case, Restarts, live_changes};
 use wire::{Branch, Change, Version, with_forced};
 
 type Replay = tidewater_corpus::Replay<venues::Versioned, collateral::Collateral>;
@@ -64,7 +64,7 @@ fn main() -> io::Result<ExitCode> {
     let [recorded, chosen] = &folders[..] else { panic!("usage: choose RECORDED CHOSEN") };
     let name = |change: Change| chosen.join(format!("{change:?}"));
     let lacks_case = |it: &Change| it.since() == Version::CURRENT && !name(*it).exists();
-    let mut missing = Vec::from_iter(Change::ALL.iter().copied().filter(lacks_case));
+    let mut missing = Vec::from_iter(live_changes().into_iter().filter(lacks_case));
     let (mut unnoticed, mut noticed) = (BTreeSet::new(), BTreeSet::new());
     let (paths, mut is_exact) = ([cases_in(chosen)?, cases_in(recorded)?].concat(), true);
     for (path, reached) in paths.iter().zip(replay_all(&paths)?) {

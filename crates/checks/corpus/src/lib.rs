@@ -2,12 +2,14 @@
 //!
 //! A case is a run of blocks that a test made, with a digest of the outputs and the state after each.
 //! The digests are written by the released program: `scripts/record-corpus` builds this crate
-//! against commit 7ec0a142. So nothing here may use what that commit lacks.
+//! as commit a54a5ae5 has it. So a case's format must stay one that it can read.
 
 mod case;
+mod changes;
 mod recording;
 mod replay;
 
 pub use case::{Case, Start, Step};
+pub use changes::live_changes;
 pub use recording::Recording;
 pub use replay::{Replay, Restarts};

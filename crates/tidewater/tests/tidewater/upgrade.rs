@@ -14,7 +14,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::process::Child;
 use wire::stream::{Request, Response};
-use wire::{Done, LedgerId, Operation, Record, Refusal, Version, decode};
+use wire::{Done, LedgerId, Operation, Price, Record, Refusal, Version, decode};
 
 use crate::harness::*;
 use crate::shell::Shell;
@@ -140,7 +140,8 @@ async fn activate_and_trade(shell: &Shell, buyer: &str) {
         shell.text(&format!("{line} --key new.key")).await;
     }
     let mark = client.venue().listings().await.unwrap().value.markets[0].mark.unwrap();
-    order(shell, &format!("sell BTC 0.01 --price {mark} --key new.key")).await;
+    let dollars = mark.0 / Price::whole(1).0;
+    order(shell, &format!("sell BTC 0.01 --price {dollars} --key new.key")).await;
     let bought = order(shell, &format!("buy BTC 0.01 --slippage 0.05 --key {buyer}.key")).await;
     assert!(bought.contains("0.01 filled"), "{bought}");
 

@@ -240,6 +240,8 @@ impl Upgrade {
     async fn assert_refused(&self, ledger: LedgerId, reason: &str) {
         convene(&self.rig, ledger);
         let propose = runbook("Upgrade a ledger").next();
+        let (propose, _) = propose.rsplit_once(' ').unwrap();
+        let propose = format!("{propose} {}", Version::CURRENT.number());
         run(&self.rig.shell, &propose, &machine(&self.rig, ledger, 0)).await;
         let refusal = sign_and_submit(&self.rig).await.unwrap_err();
         assert!(refusal.contains(reason), "{refusal}");
