@@ -21,7 +21,7 @@ fn unpack(name: &str) -> Vec<(String, Case)> {
         Ok(entries) => entries.map(|it| it.unwrap().path()).collect(),
         Err(_) => vec![path.with_extension("tar.xz")],
     };
-    for archive in archives {
+    for archive in archives.iter().filter(|it| it.extension().is_some_and(|it| it == "xz")) {
         let tar = Command::new("tar").arg("-xf").arg(archive).current_dir(&folder).status();
         assert!(tar.unwrap().success());
     }
@@ -31,8 +31,8 @@ fn unpack(name: &str) -> Vec<(String, Case)> {
     fs::read_dir(&folder).unwrap().map(|entry| read(entry.unwrap())).collect()
 }
 
-fn assert_exact(archive: &str, restarts: Restarts) {
-    let cases = unpack(archive);
+fn assert_exact(archives: &[&str], restarts: Restarts) {
+    let cases = Vec::from_iter(archives.iter().copied().flat_map(unpack));
     let difference = |(name, case): &(String, Case)| {
         Replay::first_difference(case, restarts).map(|step| format!("{name}, at step {step}"))
     };
@@ -48,50 +48,52 @@ fn assert_exact(archive: &str, restarts: Restarts) {
 
 #[test]
 fn version_2_replays_exactly() {
-    assert_exact("v2/sample", Restarts::Never);
+    assert_exact(&["v2/sample"], Restarts::Never);
 }
 
 #[test]
 fn version_2_replays_exactly_with_a_restart_after_each_block() {
-    assert_exact("v2/sample", Restarts::AfterEachStep);
+    assert_exact(&["v2/sample"], Restarts::AfterEachStep);
 }
 
 #[test]
 fn version_3_replays_exactly() {
-    assert_exact("v3/sample", Restarts::Never);
+    assert_exact(&["v3/sample"], Restarts::Never);
 }
 
 #[test]
 fn version_3_replays_exactly_with_a_restart_after_each_block() {
-    assert_exact("v3/sample", Restarts::AfterEachStep);
+    assert_exact(&["v3/sample"], Restarts::AfterEachStep);
 }
 
 #[test]
 fn version_4_replays_exactly() {
-    assert_exact("v4/sample", Restarts::Never);
+    assert_exact(&["v4/sample"], Restarts::Never);
 }
 
 #[test]
 fn version_4_replays_exactly_with_a_restart_after_each_block() {
-    assert_exact("v4/sample", Restarts::AfterEachStep);
+    assert_exact(&["v4/sample"], Restarts::AfterEachStep);
 }
 
 #[test]
 fn version_5_replays_exactly() {
-    assert_exact("v5/sample", Restarts::Never);
+    assert_exact(&["v5/sample"], Restarts::Never);
 }
 
 #[test]
 fn version_5_replays_exactly_with_a_restart_after_each_block() {
-    assert_exact("v5/sample", Restarts::AfterEachStep);
+    assert_exact(&["v5/sample"], Restarts::AfterEachStep);
 }
 
 #[test]
 fn the_case_of_each_changed_rule_replays_exactly() {
-    for archive in CHANGES {
-        assert_exact(archive, Restarts::Never);
-        assert_exact(archive, Restarts::AfterEachStep);
-    }
+    assert_exact(&CHANGES, Restarts::Never);
+}
+
+#[test]
+fn the_case_of_each_changed_rule_replays_exactly_with_a_restart_after_each_block() {
+    assert_exact(&CHANGES, Restarts::AfterEachStep);
 }
 
 /// `scripts/record-corpus` adds the case for a new rule.

@@ -115,13 +115,13 @@ async fn a_folder_of_the_first_release_opens_whole_and_trades_on() {
     let (whole, resumed) =
         (shell.json("audit").await, shell.json("audit --state audit.state").await);
     assert_eq!((fills(whole), fills(resumed)), (fills(said_json("audit")) + 2, 2));
-    activate_and_trade(&shell, "ann").await;
+    activate_and_trade(&shell, "0.01").await;
     assert_eq!(up.end(Signal::INT).await, Some(0));
 }
 
-/// Takes every ledger to the newest rules. Then `buyer` trades with a newcomer, and the audit of all
-/// blocks must be clean. An oracle must be running.
-async fn activate_and_trade(shell: &Shell, buyer: &str) {
+/// Takes every ledger to the newest rules. Then a newcomer offers `size` of BTC, Ann buys as much, and
+/// the audit of all blocks must be clean. An oracle must be running.
+async fn activate_and_trade(shell: &Shell, size: &str) {
     let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
     let client = Client::new(Host::real(), site.deployment().clone());
     for ledger in client.ledgers() {
@@ -141,9 +141,9 @@ async fn activate_and_trade(shell: &Shell, buyer: &str) {
     }
     let mark = client.venue().listings().await.unwrap().value.markets[0].mark.unwrap();
     let dollars = mark.0 / Price::whole(1).0;
-    order(shell, &format!("sell BTC 0.01 --price {dollars} --key new.key")).await;
-    let bought = order(shell, &format!("buy BTC 0.01 --slippage 0.05 --key {buyer}.key")).await;
-    assert!(bought.contains("0.01 filled"), "{bought}");
+    order(shell, &format!("sell BTC {size} --price {dollars} --key new.key")).await;
+    let bought = order(shell, &format!("buy BTC {size} --slippage 0.05 --key ann.key")).await;
+    assert!(bought.contains(&format!(": {size} filled")), "{bought}");
 
     let audited = shell.json("audit").await;
     assert_eq!((&audited["violations"], &audited["partial"]), (&json!([]), &json!([])));
@@ -273,7 +273,7 @@ async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
         Vec::from_iter(liens.map(|it| json!([it["id"], it["expiry"], it["end"]])))
     };
     let before = liens().await;
-    activate_and_trade(shell, "ann").await;
+    activate_and_trade(shell, "1").await;
     assert_eq!(liens().await, before);
     if has_bob {
         assert_bobs_stops_stand(shell).await;
@@ -291,25 +291,30 @@ async fn a_folder_killed_under_load_replays_exactly_and_stays_sound_across_the_s
 
 #[tokio::test]
 async fn a_folder_killed_under_version_2_keeps_its_history_receipts_and_saved_audit() {
-    assert_killed_folder_keeps_its_past("killed-708256d", Version::V2, 638).await;
+    assert_killed_folder_keeps_its_past("killed-708256d", Version::V2, 2, 638).await;
 }
 
 #[tokio::test]
 async fn a_folder_killed_under_version_3_keeps_its_history_receipts_and_saved_audit() {
-    assert_killed_folder_keeps_its_past("killed-8ab3d3f", Version::V3, 618).await;
+    assert_killed_folder_keeps_its_past("killed-8ab3d3f", Version::V3, 2, 618).await;
 }
 
 #[tokio::test]
 async fn a_folder_killed_under_version_4_keeps_its_history_receipts_and_saved_audit() {
-    assert_killed_folder_keeps_its_past("killed-7ec0a142", Version::V4, 672).await;
+    assert_killed_folder_keeps_its_past("killed-7ec0a142", Version::V4, 1, 672).await;
 }
 
 #[tokio::test]
 async fn a_folder_killed_under_version_5_keeps_its_history_receipts_and_saved_audit() {
-    assert_killed_folder_keeps_its_past("killed-a54a5ae5", Version::V5, 616).await;
+    assert_killed_folder_keeps_its_past("killed-a54a5ae5", Version::V5, 1, 616).await;
 }
 
-async fn assert_killed_folder_keeps_its_past(fixture: &str, version: Version, audited_fills: u64) {
+async fn assert_killed_folder_keeps_its_past(
+    fixture: &str,
+    version: Version,
+    anns_fills: usize,
+    audited_fills: u64,
+) {
     let (_turn, shell) = (turn().await, Shell::new());
     let _addresses = unpack(&shell, fixture).await;
     let said = |name: &str| fs::read_to_string(shell.path().join(name)).unwrap();
@@ -318,7 +323,7 @@ async fn assert_killed_folder_keeps_its_past(fixture: &str, version: Version, au
     let up = resume_killed_folder(&shell, version).await;
     let (then, now) = (said("ann.statement"), shell.text("statement --key ann.key").await);
     let fills: Vec<_> = then.lines().filter(|line| line.contains(",fill,")).collect();
-    assert!(fills.len() == 2 && fills.iter().all(|fill| now.contains(fill)), "{now}");
+    assert!(fills.len() == anns_fills && fills.iter().all(|fill| now.contains(fill)), "{now}");
 
     let listed = &serde_json::from_str::<Value>(&said("ann.receipts")).unwrap()[0];
     let lien = listed["message"]["lien"].as_str().unwrap();

@@ -142,7 +142,9 @@ impl Upgrade {
             let order = format!("order {side} BTC 1 --slippage 0.03");
             becomes(true, async || run(&order).await.contains("1 filled")).await;
         }
-        assert!(run("account").await.contains("SALT"));
+        let account: serde_json::Value =
+            serde_json::from_str(&run("account --json").await).unwrap();
+        assert_eq!(account["account"]["claims"][0]["amount"], "1000");
         let statement = || self.succeeds(program, "statement --key new.key");
         becomes(2, async || statement().await.matches(",fill,").count()).await;
     }
