@@ -38,16 +38,17 @@ def lossy(cluster):
     class Proxy(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
-            headers = {"Content-Type": "application/json"}
+            headers = {it: self.headers[it] for it in ["tidewater-signed"] if it in self.headers}
+            is_command = self.path == "/v1/commands"
             request = urllib.request.Request(cluster.url + self.path, body, headers)
             time.sleep(server.delay)
             answer = urllib.request.urlopen(request).read()
-            if body and server.losses:
+            if is_command and server.losses:
                 server.losses -= 1
                 return
-            if body and server.refusal:
+            if is_command and server.refusal:
                 answer = json.dumps(server.refusal).encode()
-            self.send_response(400 if body and server.refusal else 200)
+            self.send_response(400 if is_command and server.refusal else 200)
             self.send_header("Content-Type", "application/json")
             self.end_headers()
             self.wfile.write(answer)
@@ -186,7 +187,7 @@ def test_a_price_report_has_a_short_deadline(cluster):
 
 
 def test_waiting_for_the_clock_uses_up_a_deadline(cluster, lossy):
-    lossy.delay = 1.1
+    lossy.delay = 2.1
     with Client(lossy.url, cluster.trader()[0], patience=120, deadline="2s") as client:
         signed = client.sign(0, {"type": "dead_mans_switch", "account": None, "after": None})
     with pytest.raises(Refused, match="deadline_passed"):

@@ -23,9 +23,7 @@ def running(version):
     return {"at": {"term": 7, "stamp": 10**15}, "value": {"active": version, "supported": 4}}
 
 
-def test_a_report_shows_that_it_is_upgraded_only_if_its_gateway_is(gateway):
-    old = command_for(gateway, (404, {}, b'{"error": {"code": "no_such_route"}, "retry": "no"}'))
-    assert old["action"] == PLAIN and not old["request"].startswith(MARK)
+def test_a_report_shows_that_its_reporter_is_upgraded(gateway):
     new = command_for(gateway, running(3))
     assert new["action"] == PLAIN and new["request"].startswith(MARK)
 

@@ -21,6 +21,9 @@ pub struct Charter {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct VenueCharter {
+    /// See [`Deployment::overtime`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overtime: Option<Span>,
     pub protocol: Protocol,
     pub terms: VenueTerms,
     #[serde(rename = "market", default)]
@@ -93,6 +96,7 @@ impl Charter {
         let terms = |it: &Asset| Asset { id: AssetId(0), ledger: id, ..it.clone() };
         require(listed.map(terms).eq(self.assets.iter().map(terms)), "assets")?;
         let venue = (id == LedgerId::VENUE).then(|| VenueCharter {
+            overtime: deployment.overtime,
             protocol: deployment.protocol,
             terms: deployment.venue.clone(),
             markets: deployment.markets.clone(),
@@ -132,6 +136,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
     let mut deployment = Deployment {
         id,
         drill: false,
+        overtime: venue.overtime,
         protocol: venue.protocol,
         venue: venue.terms,
         markets: venue.markets,
@@ -140,6 +145,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         later: Default::default(),
         added_links: vec![],
         later_operators: Default::default(),
+        founding_version: Some(Version::CURRENT),
     };
     for home in homes {
         let ledger = LedgerId(deployment.ledgers.len() as u16);
@@ -161,17 +167,23 @@ pub fn fingerprint(deployment: &Deployment) -> Hash {
     let markets = markets.iter().flat_map(|it| encode(&("market", it.id, &it.name)));
     let assets = assets.iter().flat_map(|it| encode(&("asset", it.id, &it.name, it.ledger)));
     let later = Vec::from_iter(markets.chain(assets));
-    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later])
+    let version = deployment.founding_version.map(|it| encode(&("founding_version", it)));
+    let overtime = deployment.overtime.map(|it| encode(&("overtime", it)));
+    let terms = Vec::from_iter([version, overtime].into_iter().flatten().flatten());
+    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later, &terms])
 }
 
 #[test]
-fn the_fingerprint_covers_later_listings_and_the_mark_of_a_drill() {
+fn the_fingerprint_covers_later_listings_the_newer_terms_and_the_mark_of_a_drill() {
     let founded = fixtures::deployment(1);
     let listing = |name: &str| {
         let markets = vec![MarketName { id: MarketId(3), name: name.into() }];
         Deployment { later: Names { markets, assets: vec![] }, ..founded.clone() }
     };
     let drill = Deployment { drill: !founded.drill, ..founded.clone() };
-    let all = [listing("DOGE"), listing("PEPE"), drill, founded].map(|it| fingerprint(&it));
-    assert_eq!(std::collections::BTreeSet::from(all).len(), 4);
+    let newer = Deployment { founding_version: Some(Version::V6), ..founded.clone() };
+    let brief = Deployment { overtime: Some(Span::hours(1)), ..founded.clone() };
+    let all =
+        [listing("DOGE"), listing("PEPE"), drill, newer, brief, founded].map(|it| fingerprint(&it));
+    assert_eq!(std::collections::BTreeSet::from(all).len(), 6);
 }

@@ -24,6 +24,7 @@ pub fn trader(number: usize) -> SecretKey {
 pub fn deployment() -> Deployment {
     let mut deployment = fixtures::deployment(2);
     deployment.protocol.seizure_window = WINDOW;
+    deployment.overtime = Some(Span::seconds(1));
     deployment.venue.reporters.truncate(1);
     deployment.venue.settlement_interval = Span::seconds(10);
     deployment
@@ -264,9 +265,15 @@ impl<V: Rules, const HOMES: usize> World<V, HOMES> {
 
 impl<V: Rules> World<V> {
     pub fn new() -> Self {
+        Self::on(Version::CURRENT)
+    }
+
+    pub fn on(version: Version) -> Self {
         let homes = [1, 2].map(|id| Side::found(&deployment(), LedgerId(id)));
         let mut world =
             Self { venue: Side::found(&deployment(), VENUE), homes, mark: Price::whole(100) };
+        world.venue.solo.version = version;
+        world.homes.iter_mut().for_each(|it| it.solo.version = version);
         world.settle();
         world
     }
