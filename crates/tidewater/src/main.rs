@@ -10,7 +10,6 @@ mod output;
 mod printer;
 mod rehearsal;
 mod seen_keys;
-mod served;
 mod service;
 mod target;
 

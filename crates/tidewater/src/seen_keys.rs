@@ -1,5 +1,6 @@
 //! The latest link keys that this user has seen each ledger sign with, kept from one command to the next.
 
+use std::env;
 use std::path::PathBuf;
 
 use client::{KeyMemory, SeenKeys};
@@ -10,7 +11,9 @@ use wire::{DeploymentId, LedgerId};
 pub struct OnDisk;
 
 fn path(deployment: DeploymentId, ledger: LedgerId) -> Option<PathBuf> {
-    Some(crate::served::state_folder()?.join(format!("keys/{deployment}-{ledger}.json")))
+    let chosen = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    let state = chosen.or_else(|| Some(env::home_dir()?.join(".local/state")))?;
+    Some(state.join(format!("tidewater/keys/{deployment}-{ledger}.json")))
 }
 
 impl KeyMemory for OnDisk {

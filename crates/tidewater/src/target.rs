@@ -1,7 +1,6 @@
 //! The options that say which deployment a command is for, and how to reach it.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Client, Endpoint, Options};
@@ -34,15 +33,10 @@ pub struct Target {
     #[arg(long, env = "TIDEWATER_CLOCK_SKEW_MAX", value_name = "DURATION", display_order = 802)]
     #[arg(default_value_t = Options::default().clock_skew_max)]
     clock_skew_max: Span,
-    /// Through a gateway: take its word for accounts, liens and balances, and that a command ran
-    // It is off because a gateway could then misreport them. It saves up to a second a read, so turn it
-    // on for a gateway that you run: journal/certified-state.md.
-    #[arg(long, env = "TIDEWATER_UNPROVEN", display_order = 803)]
-    unproven: bool,
-    /// Refuse a proof that is older than this by this machine's clock
-    #[arg(long, env = "TIDEWATER_PROOF_AGE_MAX", value_name = "DURATION", display_order = 804)]
-    #[arg(default_value_t = Options::default().proof_age_max)]
-    proof_age_max: Span,
+    /// Through a gateway: take its word for results and reads, as TIDEWATER_TRUSTS_GATEWAY=1 does
+    // See `Options::trusts_gateway` for what it gains, and why it is off.
+    #[arg(long, display_order = 803)]
+    trusts_gateway: bool,
 }
 
 impl DeploymentFile {
@@ -85,13 +79,15 @@ impl DeploymentFile {
 
 impl Target {
     pub fn connect(&self) -> Outcome<Client> {
+        self.connect_with(Options::default())
+    }
+
+    pub fn connect_with(&self, options: Options) -> Outcome<Client> {
         self.deployment.connect_with(Options {
             gateway: self.gateway.clone(),
             clock_skew_max: self.clock_skew_max,
-            proves_reads: !self.unproven,
-            proof_age_max: self.proof_age_max,
-            key_memory: Arc::new(crate::seen_keys::OnDisk),
-            ..Options::default()
+            trusts_gateway: self.trusts_gateway || options.trusts_gateway,
+            ..options
         })
     }
 }

@@ -24,7 +24,7 @@ pub enum Error {
     /// The server's answer does not fit the question, so nothing can be concluded from it.
     #[error("the server did not answer with {expected}; check that it runs the same version")]
     Protocol { expected: &'static str },
-    /// What was read came with no proof, or with a bad or old one. Nothing changed.
+    /// What was read came with no signature or proof, or with a bad or old one. Nothing changed.
     #[error("the answer from {ledger} is not proven: {cause}")]
     Unproven { ledger: String, cause: String },
 }

@@ -39,7 +39,6 @@ mod names;
 mod order_options;
 mod outbox;
 pub mod overtaking;
-mod proof_clock;
 mod proofs;
 mod proven;
 mod queries;
@@ -90,7 +89,6 @@ pub use trader::{Placed, Released, Trader};
 pub use versions::VersionSurvey;
 pub use whereabouts::{
     InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_on,
-    whereabouts_to_act_on,
 };
 
 /// A hash map whose order is the same in every run, as the simulator needs. No server picks its keys.
@@ -101,16 +99,11 @@ type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 pub struct Options {
     /// Send everything through this gateway rather than to the replicas.
     pub gateway: Option<Endpoint>,
-    /// Believe the gateway when it says that a command did not run. That saves a replica's signature
-    /// and a round trip for each refusal, and lets `overloaded` be final. It is off because a lie would
-    /// get a payment or an order signed twice, so turn it on only for a gateway that you run
-    /// (journal/trusting-a-gateway.md).
+    /// Believe the gateway's results and reads, which a replica must otherwise have signed. That saves
+    /// a signature's check for each block and read, and lets `overloaded` be final at once. It is off
+    /// unless `TIDEWATER_TRUSTS_GATEWAY` is 1, because a lie could get a payment signed twice, so turn
+    /// it on only for a gateway that you run (journal/signed-answers.md).
     pub trusts_gateway: bool,
-    /// Check a gateway's answers about accounts, margin and holdings against proofs, and give what is
-    /// proven in their place. It is off because such a read takes up to a second while anything changes,
-    /// so turn it on where a person or a slow loop reads (journal/certified-state.md). A replica must
-    /// then also sign that a command ran, unless it is a price report or the gateway is trusted.
-    pub proves_reads: bool,
     /// How old a proven state may be, by this machine's clock.
     pub proof_age_max: Span,
     pub key_memory: Arc<dyn KeyMemory>,
@@ -120,7 +113,7 @@ pub struct Options {
     /// outlasts an election, and keeps an order from running in a market that has long since moved.
     pub order_deadline: Span,
     /// Through a gateway: how far ahead of this machine's clock a ledger's may be said to be. Past
-    /// that nothing is signed unless three replicas confirm it, since a gateway could hold the command
+    /// that nothing is signed unless a replica signs for it, since a gateway could hold the command
     /// until a time that suits it. It also limits how far ahead a proof may be dated.
     pub clock_skew_max: Span,
     /// How long one call keeps trying. Beyond `deadline`, a resend learns whether the command ran.
@@ -134,8 +127,8 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             gateway: None,
-            trusts_gateway: false,
-            proves_reads: false,
+            trusts_gateway: std::env::var_os("TIDEWATER_TRUSTS_GATEWAY")
+                .is_some_and(|it| it == "1"),
             proof_age_max: Span::seconds(10),
             key_memory: Arc::new(key_memory::InProcess::default()),
             deadline: Span::seconds(20),
@@ -174,14 +167,11 @@ impl Client {
         let meanings = Arc::new(meanings::Meanings::new(&deployment));
         let connect = |id| Ledger::new(&host, &directory, &meanings, id, options.clone());
         let direct: Arc<[Ledger]> = deployment.ledger_ids().map(connect).collect();
-        let mut ledgers = match &options.gateway {
-            Some(gateway) => direct.iter().map(|ledger| ledger.through(gateway)).collect(),
+        let ledgers: Arc<[Ledger]> = match &options.gateway {
+            Some(gateway) => direct.iter().map(|it| it.through(gateway, &deployment)).collect(),
             None => direct.clone(),
         };
         let verifier = Arc::new(proven::Verifier::new(deployment.clone(), &ledgers, &options));
-        if options.proves_reads && options.gateway.is_some() {
-            ledgers = ledgers.iter().map(|ledger| ledger.checked_by(Some(&verifier))).collect();
-        }
         let known = names::Known { listed: deployment.names(), held: vec![] };
         Self { ledgers, direct, known: Arc::new(known.into()), verifier, deployment }
     }
@@ -194,23 +184,6 @@ impl Client {
     /// The same deployment through each ledger's [`follower`](Ledger::follower). Not for commands.
     pub fn followers(&self) -> Self {
         Self { ledgers: self.ledgers.iter().map(Ledger::follower).collect(), ..self.clone() }
-    }
-
-    /// The same client with [`Options::proves_reads`] off.
-    pub fn without_proofs(&self) -> Self {
-        Self {
-            ledgers: self.ledgers.iter().map(|it| it.checked_by(None)).collect(),
-            ..self.clone()
-        }
-    }
-
-    /// The same client, but its reads take three link keys' signatures with nobody's word that those
-    /// keys are still in force. That works while a link is dark. A gateway that holds retired keys could
-    /// forge such a read, so use it only to choose commands that do no harm if they are needless.
-    pub fn without_witnesses(&self) -> Self {
-        let verifier = Arc::new(self.verifier.without_witnesses());
-        let relaxed = |it: &Ledger| it.checked_by(it.verifier().map(|_| &verifier));
-        Self { ledgers: self.ledgers.iter().map(relaxed).collect(), ..self.clone() }
     }
 
     pub fn deployment(&self) -> &Arc<Deployment> {

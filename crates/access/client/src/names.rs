@@ -1,5 +1,5 @@
-//! The ids that a client signs for names. They come from the deployment file, or from three replicas
-//! of one ledger, and never from a gateway.
+//! The ids that a client signs for names. They come from the deployment file or from replicas, and
+//! never on the word of a gateway that is not trusted.
 
 use std::time::Duration;
 
@@ -25,8 +25,7 @@ impl Client {
         self.known.lock().listed.clone()
     }
 
-    /// The same, once three of the venue's replicas have agreed on what it lists now. They are asked
-    /// directly, even by a client that otherwise uses a gateway.
+    /// The same, once the venue's replicas have [confirmed](Ledger::agreed) what it lists now.
     ///
     /// From then on the client takes a number to mean what it does in these.
     pub async fn confirm_names(&self) -> Result<Names> {
@@ -46,18 +45,18 @@ impl Client {
             View::Listings(listings) => Some(Names::from(&listings)),
             _ => None,
         };
-        let confirmed = self.direct().venue().agreed(Query::Listings, names).await?;
+        let confirmed = self.venue().agreed(Query::Listings, names).await?;
         self.known.lock().listed.update_from(confirmed);
         Ok(self.names())
     }
 
-    /// The ledgers that have joined since the founding, on the word of three of the venue's replicas.
+    /// The ledgers that have joined since the founding, as the venue's replicas confirm.
     pub async fn confirm_added_ledgers(&self) -> Result<Vec<AddedLedger>> {
         let added = |view| match view {
             View::Ledger(overview) => Some(overview.added),
             _ => None,
         };
-        self.direct().venue().agreed(Query::Ledger, added).await
+        self.venue().agreed(Query::Ledger, added).await
     }
 
     /// The asset that is `wanted`, for a command on its own ledger. While the venue is down, the
@@ -86,12 +85,11 @@ impl Client {
         if let Ok(Ok(_)) = timeout(ANSWER_WAIT, self.learn_names()).await {
             return Ok(search());
         }
-        let direct = self.direct();
-        let held = join_all(direct.ledgers()[1..].iter().map(assets_of)).await;
+        let held = join_all(self.ledgers()[1..].iter().map(assets_of)).await;
         let mut candidates = held.into_iter().flatten().filter(&wanted);
         // Only the venue can say which of two ledgers has the right to a name.
         let (Some(asset), None) = (candidates.next(), candidates.next()) else {
-            return Err(direct.venue().unreachable(None));
+            return Err(self.venue().unreachable(None));
         };
         self.known.lock().held.push(asset.clone());
         Ok(Some(asset))
@@ -120,7 +118,7 @@ impl Client {
     }
 }
 
-/// What three replicas of a collateral ledger say that it holds, or nothing if they do not answer.
+/// What the replicas of a collateral ledger say that it holds, or nothing if they do not answer.
 async fn assets_of(home: &Ledger) -> Vec<AssetName> {
     let names = |view| match view {
         View::Supply(supplies) => {

@@ -10,16 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use certified::records::{BALANCES, LIENS};
 use certified::{Authentic, Fault, Record, StateProof, Valuation, require_recent};
-use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-use wire::stream::{Consistency, Evidence, Request, Response, Selection};
+use tokio::time::{sleep, timeout};
+use wire::stream::{Evidence, Request, Response, Selection};
 use wire::*;
 
-use crate::proof_clock::ProofClock;
-use crate::{At, Client, Error, KeyMemory, Ledger, Result, SeenKeys};
+use crate::{Client, Error, KeyMemory, Ledger, Result, SeenKeys};
 
 /// How long linked ledgers have to answer before the replicas are asked too, and how long those then have.
 const REPLICAS_AFTER: Duration = Duration::from_millis(250);
@@ -27,10 +25,6 @@ const REPLICAS_WAIT: Duration = Duration::from_secs(5);
 /// Keys may be rotated between the two ledgers' states, which a later pair then agrees on. A state
 /// may also grow too old on its way, where the next one, sent as soon as it is signed, does not.
 const TRIES: usize = 3;
-/// The owner to ask about when no record is needed.
-const NOBODY: Key = Key([0; 32]);
-/// An answer that is dated further than this from the clock casts doubt on the clock.
-const CLOCK_DOUBT: Span = Span::seconds(3);
 
 /// A value that three of a ledger's link keys have signed for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,28 +39,17 @@ pub struct Proven<T> {
 type Confirmation = (KeySet, Stamp);
 
 /// What a client's ledgers share to check proofs.
-#[derive(Clone)]
 pub(crate) struct Verifier {
     deployment: Arc<Deployment>,
     /// By ledger: where proofs come from, which is a follower or the gateway.
     provers: Vec<Ledger>,
     age_max: Span,
     skew_max: Span,
-    clocks: Arc<[ProofClock]>,
     /// By ledger: the stamp and the time of the newest state that was accepted.
-    newest: Arc<Mutex<Vec<(Stamp, Stamp)>>>,
-    needs_witnesses: bool,
+    newest: Mutex<Vec<(Stamp, Stamp)>>,
     memory: Arc<dyn KeyMemory>,
     /// By ledger: the keys that were last confirmed.
-    confirmed: Arc<Mutex<Vec<Option<Confirmation>>>>,
-    /// By ledger: when three of its replicas last said that it has no proofs.
-    lacked_proofs: Arc<Mutex<Vec<Option<Instant>>>>,
-    /// The same without the gateway, if there is one.
-    direct: Option<Box<Verifier>>,
-}
-
-fn means_no_proofs(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::NotActivated { .. })
+    confirmed: Mutex<Vec<Option<Confirmation>>>,
 }
 
 /// The least stamp that a later state can have.
@@ -119,40 +102,6 @@ impl Client {
         self.verifier.holdings(self.ledger(ledger)?.id(), owner, from).await
     }
 
-    /// The venue's assets. If this client proves its reads, so are their names, ledgers, prices,
-    /// haircuts and fees.
-    pub async fn listed_assets(&self) -> Result<Vec<ListedAsset>> {
-        let venue = self.venue();
-        let Some(verifier) = venue.verifier() else {
-            return Ok(venue.listings().await?.value.assets);
-        };
-        let read =
-            verifier.query(venue.checked_by(None), Query::Listings, Consistency::Linearizable);
-        match read.await?.value {
-            View::Listings(listings) => Ok(listings.assets),
-            _ => Err(Error::Protocol { expected: "the view that was asked for" }),
-        }
-    }
-
-    /// A ledger's links and totals, stamped `from` or later, to check a gateway's word against. `None`
-    /// if this client does not prove its reads, or three replicas say that the ledger has no proofs.
-    pub async fn proven_state(
-        &self,
-        ledger: LedgerId,
-        from: Stamp,
-    ) -> Result<Option<certified::State>> {
-        let Some(verifier) = self.ledger(ledger)?.verifier() else { return Ok(None) };
-        let state = |it: &Authentic, _: &[Vec<Record>]| Ok(it.state().clone());
-        match verifier.read(ledger, NOBODY, from, state).await {
-            Err(Error::Refused(why))
-                if means_no_proofs(&why) && verifier.lacks_proofs(ledger).await? =>
-            {
-                Ok(None)
-            }
-            proven => Ok(Some(proven?.value)),
-        }
-    }
-
     /// Refuses a state whose keys are older than those that this client remembers.
     pub fn require_latest_keys(&self, state: &Authentic) -> Result<(), Fault> {
         self.verifier.recall(state).map(drop)
@@ -171,31 +120,19 @@ impl Client {
 
 impl Verifier {
     pub fn new(deployment: Arc<Deployment>, ledgers: &[Ledger], options: &crate::Options) -> Self {
-        let direct = ledgers[0].uses_gateway().then(|| {
-            let ledgers = Vec::from_iter(ledgers.iter().map(|it| it.without_gateway().clone()));
-            Box::new(Self::new(deployment.clone(), &ledgers, options))
-        });
         Self {
             provers: ledgers.iter().map(Ledger::follower).collect(),
             age_max: options.proof_age_max,
             memory: options.key_memory.clone(),
             skew_max: options.clock_skew_max.max(certified::CLOCK_SKEW_MAX),
-            clocks: ledgers.iter().map(ProofClock::of).collect(),
-            newest: Arc::new(vec![Default::default(); ledgers.len()].into()),
-            needs_witnesses: true,
-            confirmed: Arc::new(vec![None; ledgers.len()].into()),
-            lacked_proofs: Arc::new(vec![None; ledgers.len()].into()),
-            direct,
+            newest: vec![Default::default(); ledgers.len()].into(),
+            confirmed: vec![None; ledgers.len()].into(),
             deployment,
         }
     }
 
-    pub fn without_witnesses(&self) -> Self {
-        Self { needs_witnesses: false, ..self.clone() }
-    }
-
     fn now(&self, ledger: LedgerId) -> Stamp {
-        self.clocks[ledger.index()].now()
+        Stamp(self.provers[ledger.index()].host().clock.wall_micros())
     }
 
     fn earliest(&self, ledger: LedgerId) -> Stamp {
@@ -211,21 +148,8 @@ impl Verifier {
 
     fn note_accepted(&self, ledger: LedgerId, stamp: Stamp, time: Stamp) {
         let newest = &mut self.newest.lock()[ledger.index()];
-        if self.needs_witnesses && time > newest.1 {
+        if time > newest.1 {
             *newest = (stamp, time);
-        }
-    }
-
-    /// Whether the venue's state bears out a gateway's word that `home` is retired, if it has proofs.
-    pub async fn confirms_retired(&self, home: LedgerId) -> bool {
-        let is_retired = |state: &Authentic, _: &[Vec<Record>]| {
-            Ok(state.state().link(home).is_some_and(|it| it.upper == Some(Height::NEVER)))
-        };
-        match self.read(LedgerId::VENUE, NOBODY, Stamp(0), is_retired).await {
-            Err(Error::Refused(why)) if means_no_proofs(&why) => {
-                self.lacks_proofs(LedgerId::VENUE).await == Ok(true)
-            }
-            proven => proven.is_ok_and(|it| it.value),
         }
     }
 
@@ -320,34 +244,6 @@ impl Verifier {
         }
     }
 
-    /// Compares the clock with the `stamp` of a gateway's answer. If they are far apart, the replicas
-    /// are asked which is right.
-    async fn check_clock(&self, ledger: LedgerId, stamp: Stamp) -> Result<()> {
-        let is_within = |time: Stamp, behind: Span, ahead: Span| {
-            let now = self.now(ledger);
-            now.since(time) <= behind && time.since(now) <= ahead
-        };
-        if is_within(stamp, CLOCK_DOUBT, CLOCK_DOUBT) {
-            return Ok(());
-        }
-        let prover = &self.provers[ledger.index()];
-        let proof = prover.state_proof(Stamp(0), Selection::None).await?;
-        let signed = proof.certified.verify(&self.deployment, ledger);
-        let offset = signed.map_err(|fault| prover.unproven(fault))?.state().clock_offset;
-        let time = Stamp(stamp.0.saturating_sub(offset.0));
-        if !is_within(time, CLOCK_DOUBT, CLOCK_DOUBT) {
-            self.clocks[ledger.index()].adjust(stamp, time).await;
-        }
-        if is_within(time, self.age_max.max(CLOCK_DOUBT), self.skew_max) {
-            return Ok(());
-        }
-        Err(prover.unproven(format_args!(
-            "it is dated {time:.0}, this machine's clock says {:.0}, and no three replicas confirm \
-             that date; check the clock",
-            self.now(ledger)
-        )))
-    }
-
     /// The keys that are remembered of a state's ledger, unless they outdate it.
     fn recall(&self, state: &Authentic) -> Result<Option<SeenKeys>, Fault> {
         let ledger = state.state().ledger;
@@ -365,9 +261,6 @@ impl Verifier {
 
     async fn confirm_keys(&self, state: &Authentic<'_>) -> Result<(), Fault> {
         self.recall(state)?;
-        if !self.needs_witnesses {
-            return Ok(());
-        }
         let (ledger, signed) = (state.state().ledger, state.signers());
         let confirmed = self.confirmed.lock()[ledger.index()];
         if confirmed
@@ -427,176 +320,22 @@ impl Verifier {
         let ledger = state.state().ledger;
         let earliest = self.earliest(ledger);
         match timeout(REPLICAS_WAIT, self.keys_of_replicas(ledger)).await {
-            Ok(Ok(Some(keys))) if state.descends_from(&keys) => Ok(Some(earliest)),
-            Ok(Ok(Some(_))) => Err(Fault::OutdatedKeys(ledger)),
+            Ok(Ok(keys)) if state.descends_from(&keys) => Ok(Some(earliest)),
+            Ok(Ok(_)) => Err(Fault::OutdatedKeys(ledger)),
             _ => Ok(None),
         }
     }
 
-    /// The keys that three replicas have a recent state of, or none if three say that there are no proofs.
-    async fn keys_of_replicas(&self, ledger: LedgerId) -> Result<Option<KeySet>> {
+    /// The keys that three replicas have a recent state of.
+    async fn keys_of_replicas(&self, ledger: LedgerId) -> Result<KeySet> {
         let asked = Evidence::State { from: self.earliest(ledger), records: Selection::None };
         let keys = |response| match response {
             Response::Evidence(bytes) => {
-                Some(Some(self.check(&decode(&bytes).ok()?, ledger).ok()?.signers().keys))
+                Some(self.check(&decode(&bytes).ok()?, ledger).ok()?.signers().keys)
             }
-            Response::Refused(why) if means_no_proofs(&why) => Some(None),
             _ => None,
         };
         let replicas = self.provers[ledger.index()].without_gateway();
         replicas.agreed_on(&Request::Evidence(asked), keys).await
-    }
-
-    /// The replicas' word on that is taken for as long as a proof would be.
-    async fn lacks_proofs(&self, ledger: LedgerId) -> Result<bool> {
-        let said = self.lacked_proofs.lock()[ledger.index()];
-        if said.is_some_and(|at| Span::from(at.elapsed()) < self.age_max) {
-            return Ok(true);
-        }
-        let lacks = self.keys_of_replicas(ledger).await?.is_none();
-        self.lacked_proofs.lock()[ledger.index()] = lacks.then(Instant::now);
-        Ok(lacks)
-    }
-
-    /// Asks a gateway, and puts what is proven in place of its word. If the newest state agrees with its
-    /// answer, that is all. Otherwise this waits for a state that is no older than the answer.
-    pub fn query(
-        &self,
-        ledger: Ledger,
-        query: Query,
-        how: Consistency,
-    ) -> BoxFuture<'_, Result<At<View>>> {
-        Box::pin(async move {
-            let answer = ledger.query(query.clone(), how).await?;
-            match (self.correct(ledger.id(), &query, &answer).await, &self.direct) {
-                (Err(Error::Refused(why)), Some(direct)) if means_no_proofs(&why) => {
-                    let read = direct.query_replicas(ledger.without_gateway(), query, how);
-                    read.await.map_err(|why| {
-                        ledger.unproven(format_args!(
-                            "the gateway has no proofs, as before version 4 is activated, and {why}"
-                        ))
-                    })
-                }
-                (corrected, _) => corrected,
-            }
-        })
-    }
-
-    /// A gateway could deny having proofs only to have its own word taken, or that of one replica. So
-    /// the leader's word is taken only if three replicas deny it too.
-    async fn query_replicas(
-        &self,
-        ledger: &Ledger,
-        query: Query,
-        how: Consistency,
-    ) -> Result<At<View>> {
-        let answer = ledger.query(query.clone(), how).await?;
-        match self.lacks_proofs(ledger.id()).await? {
-            true => Ok(answer),
-            false => self.correct(ledger.id(), &query, &answer).await,
-        }
-    }
-
-    async fn correct(
-        &self,
-        ledger: LedgerId,
-        query: &Query,
-        answer: &At<View>,
-    ) -> Result<At<View>> {
-        self.check_clock(ledger, answer.at.stamp).await?;
-        match self.overlay(ledger, query, answer, Stamp(0)).await {
-            Ok(newest) if newest.value != answer.value && newest.at.stamp < answer.at.stamp => {
-                self.overlay(ledger, query, answer, answer.at.stamp).await
-            }
-            newest => newest,
-        }
-    }
-
-    async fn overlay(
-        &self,
-        ledger: LedgerId,
-        query: &Query,
-        answer: &At<View>,
-        from: Stamp,
-    ) -> Result<At<View>> {
-        Ok(match (query, answer.value.clone()) {
-            (&Query::Holdings { owner }, View::Holdings(Holdings { keepers, .. })) => {
-                let Proven { at, value, .. } = self.holdings(ledger, owner, from).await?;
-                At { at, value: View::Holdings(Holdings { keepers, ..value }) }
-            }
-            (&Query::Margin { account }, View::Margin(told)) => {
-                let Proven { at, value: (proven, in_doubt), .. } =
-                    self.account(account, from).await?;
-                At { at, value: View::Margin(margin_of(proven.margin, told, in_doubt)) }
-            }
-            (&Query::Account { account }, View::Account(told)) => {
-                let Proven { at, value: (proven, in_doubt), .. } =
-                    self.account(account, from).await?;
-                let Account { mut positions, claims, seizures, .. } = proven;
-                for position in &mut positions {
-                    let same = told.positions.iter().find(|it| it.market == position.market);
-                    let same = same.filter(|it| it.size == position.size);
-                    position.liquidation_price = same.and_then(|it| it.liquidation_price);
-                }
-                let margin = margin_of(proven.margin, told.margin, in_doubt);
-                let account = Account { margin, positions, claims, seizures, ..*told };
-                At { at, value: View::Account(Box::new(account)) }
-            }
-            (Query::Listings, View::Listings(told)) => {
-                let assets = |state: &Authentic, _: &[Vec<Record>]| {
-                    let proven = Valuation::of(state.state(), self.deployment.protocol)?;
-                    Ok(assets_of(&proven.totals.assets, &told.assets))
-                };
-                let Proven { at, value, .. } =
-                    self.read(LedgerId::VENUE, NOBODY, from, assets).await?;
-                At { at, value: View::Listings(Listings { assets: value, ..told }) }
-            }
-            _ => return Err(Error::Protocol { expected: "the view that was asked for" }),
-        })
-    }
-}
-
-/// Whether a proof covers the answer to `query`.
-pub(crate) fn is_provable(query: &Query) -> bool {
-    matches!(query, Query::Account { .. } | Query::Margin { .. } | Query::Holdings { .. })
-}
-
-/// The `proven` terms of each asset, with its issuer and the age of its price as they were `told`.
-fn assets_of(proven: &[certified::AssetCount], told: &[ListedAsset]) -> Vec<ListedAsset> {
-    let each = (0..).zip(proven).zip(told).map(|((id, proven), told)| ListedAsset {
-        asset: Asset {
-            id: AssetId(id),
-            name: proven.name.clone(),
-            ledger: proven.ledger,
-            issuer: told.asset.issuer,
-            haircut: proven.haircut,
-            conversion_fee: proven.conversion_fee,
-        },
-        price: Some(proven.price).filter(|it| *it > Price::ZERO),
-        fresh: told.fresh && !proven.in_doubt,
-        doubt: told.doubt,
-    });
-    each.collect()
-}
-
-/// The `proven` figures, and those that depend on orders as they were `told`. The venue may withhold
-/// any of the credit that is `in_doubt`, but no other.
-fn margin_of(proven: Margin, told: Margin, in_doubt: Usd) -> Margin {
-    let withheld = proven.credit - told.credit.clamp(proven.credit - in_doubt, proven.credit);
-    let (credit, equity) = (proven.credit - withheld, proven.equity - withheld);
-    Margin { credit, equity, initial: told.initial, free: told.free, ..proven }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_gateway_can_lower_only_the_credit_that_is_in_doubt() {
-        let margin =
-            |credit| Margin { credit: Usd(credit), equity: Usd(credit + 5), ..Margin::default() };
-        for (told, in_doubt, taken) in [(0, 30, 70), (80, 30, 80), (200, 30, 100), (0, 0, 100)] {
-            assert_eq!(margin_of(margin(100), margin(told), Usd(in_doubt)), margin(taken));
-        }
     }
 }

@@ -1,9 +1,8 @@
 //! Typed questions to a ledger. All are linearizable; [`Ledger::query`] offers the choice.
 
-use wire::stream::{Consistency, Request, Response};
+use wire::stream::{Consistency, Response};
 use wire::*;
 
-use crate::proven::is_provable;
 use crate::{Error, Ledger, Result};
 
 /// A value, and the block that it was read at.
@@ -26,11 +25,9 @@ macro_rules! typed {
 }
 
 impl Ledger {
+    /// Through a gateway that is not trusted, a replica has signed the answer or the refusal.
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
-        if let Some(verifier) = self.verifier().filter(|_| is_provable(&query)) {
-            return verifier.query(self.checked_by(None), query, consistency).await;
-        }
-        match self.ask(&Request::Query { query, consistency }).await? {
+        match self.read(query, consistency).await? {
             Response::View { at, view } => {
                 self.meanings().note(&view);
                 Ok(At { at, value: view })

@@ -9,19 +9,24 @@ use wire::stream::{Consistency, Request, Response};
 use wire::{QUORUM, Query, View};
 
 use crate::backoff::Backoff;
-use crate::{Endpoint, Ledger, Result};
+use crate::{Endpoint, Error, Ledger, Result};
 
 /// After this long a round is given up, so that a silent replica cannot hold back the next.
 const ROUND_TIME_MAX: Duration = Duration::from_secs(2);
 
 impl Ledger {
-    /// Asks every replica, until the `part` of three of their answers is the same. A gateway counts
-    /// as one replica, so this needs a [`direct`](crate::Client::direct) client.
+    /// Asks every replica, until the `part` of three of their answers is the same. Through a gateway it
+    /// is one signed read, since three replicas vouch for its signer.
     pub async fn agreed<T: PartialEq>(
         &self,
         query: Query,
         part: impl Fn(View) -> Option<T>,
     ) -> Result<T> {
+        if self.uses_gateway() {
+            let read = self.query(query, Consistency::Linearizable).await?;
+            return part(read.value)
+                .ok_or(Error::Protocol { expected: "the view that was asked for" });
+        }
         let request = Request::Query { query, consistency: Consistency::Linearizable };
         let part = |response| match response {
             Response::View { view, .. } => part(view),
@@ -30,7 +35,7 @@ impl Ledger {
         self.agreed_on(&request, part).await
     }
 
-    /// The same for any request.
+    /// The same for any request. It needs a [`direct`](crate::Client::direct) client.
     pub(crate) async fn agreed_on<T: PartialEq>(
         &self,
         request: &Request,

@@ -78,10 +78,6 @@ impl Client {
     pub async fn seems_gone(&self, home: LedgerId, venue: &LedgerView) -> bool {
         is_retired_and_unheard(venue, home)
             && self.direct().ledgers()[home.index()].is_switched_off().await
-            && match self.venue().verifier() {
-                Some(verifier) => verifier.confirms_retired(home).await,
-                None => true,
-            }
     }
 }
 

@@ -170,11 +170,7 @@ pub(crate) async fn read<T>(
     let (at, value, error) = match tokio::time::timeout(within, query).await {
         Ok(Ok(At { at, value })) => (Some(at), Some(value), None),
         Ok(Err(error)) => (None, None, Some(error.to_string())),
-        Err(_) => {
-            let needs_proof = ledger.uses_gateway() && ledger.verifier().is_some();
-            let or = if needs_proof { ", or could not be proven" } else { "" };
-            (None, None, Some(format!("{name} did not answer within {within:?}{or}")))
-        }
+        Err(_) => (None, None, Some(format!("{name} did not answer within {within:?}"))),
     };
     (Reading { ledger: ledger.id(), name, at, error }, value)
 }

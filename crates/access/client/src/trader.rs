@@ -51,11 +51,6 @@ impl Trader {
         Self { called: Some(Called::now(self.client.venue().host())), ..self }
     }
 
-    /// The same key with a client that is [without proofs](Client::without_proofs).
-    pub fn without_proofs(&self) -> Self {
-        Self { client: self.client.without_proofs(), ..self.clone() }
-    }
-
     /// The account that orders go to.
     pub fn key(&self) -> Key {
         self.principal.unwrap_or(self.key.public())

@@ -40,6 +40,10 @@ impl VersionSurvey {
 impl Ledger {
     /// Asks every replica at once, and waits at most `within` for them.
     pub async fn survey_versions(&self, within: Duration) -> VersionSurvey {
+        if self.uses_gateway() {
+            let versions = timeout(within, self.versions()).await.ok().and_then(Result::ok);
+            return VersionSurvey { active: versions.map(|it| it.value.active), supported: vec![] };
+        }
         let request =
             Request::Query { query: Query::Versions, consistency: Consistency::Committed };
         let ask = async |at: Endpoint| {
@@ -48,7 +52,6 @@ impl Ledger {
                 Response::View { view: View::Versions(it), .. } => {
                     Some((Some(it.active), it.supported))
                 }
-                _ if self.uses_gateway() => None,
                 _ => match connection.call(&Request::Supported).await? {
                     Response::Supported(version) => Some((None, version)),
                     _ => None,
@@ -57,10 +60,9 @@ impl Ledger {
         };
         let answers = join_all(self.endpoints().into_iter().map(|at| timeout(within, ask(at))));
         let answers = Vec::from_iter(answers.await.into_iter().map(|it| it.ok().flatten()));
-        let of_replicas = answers.iter().filter(|_| !self.uses_gateway());
         VersionSurvey {
             active: answers.iter().flatten().filter_map(|(active, _)| *active).max(),
-            supported: of_replicas.map(|it| it.map(|(_, supported)| supported)).collect(),
+            supported: answers.iter().map(|it| it.map(|(_, supported)| supported)).collect(),
         }
     }
 }

@@ -79,26 +79,6 @@ pub async fn whereabouts(client: &Client, account: Key, within: Duration) -> Whe
     whereabouts_on(client, &client.ledgers()[1..], account, within).await
 }
 
-/// The same, for choosing which liens to extend or release. A ledger whose read cannot be proven, as
-/// while its link is dark, is read again [without witnesses](Client::without_witnesses). It then has
-/// both an `at` and an `error`.
-pub async fn whereabouts_to_act_on(client: &Client, account: Key, within: Duration) -> Whereabouts {
-    let proven = whereabouts(client, account, within).await;
-    if client.venue().verifier().is_none() || proven.ledgers.iter().all(|it| it.error.is_none()) {
-        return proven;
-    }
-    let mut signed = whereabouts(&client.without_witnesses(), account, within).await;
-    for (it, proven) in signed.ledgers.iter_mut().zip(proven.ledgers) {
-        if it.at.is_some() && proven.at.is_none() {
-            let name = &it.name;
-            it.error = Some(format!(
-                "{name} answers, but its keys were not confirmed, as happens while a link is dark"
-            ));
-        }
-    }
-    signed
-}
-
 /// [`whereabouts`] for only these collateral ledgers, so that it does not wait for any other.
 /// The others are left out, but for the venue's side of their liens.
 pub async fn whereabouts_on(
@@ -222,13 +202,19 @@ impl Home {
 }
 
 async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration) -> Home {
-    let ((_, overview), (reading, holdings), (_, locks), (at_venue, payouts)) = join4(
-        read(home, within, home.overview()),
-        read(home, within, home.holdings(account)),
-        read(home, within, home.unacknowledged(LedgerId::VENUE, account)),
-        read(venue, within, venue.unacknowledged(home.id(), account)),
-    )
-    .await;
+    let ((of_links, overview), (reading, holdings), (of_locks, locks), (at_venue, payouts)) =
+        join4(
+            read(home, within, home.overview()),
+            read(home, within, home.holdings(account)),
+            read(home, within, home.unacknowledged(LedgerId::VENUE, account)),
+            read(venue, within, venue.unacknowledged(home.id(), account)),
+        )
+        .await;
+    // A gateway that withheld only the locks could otherwise have a top-up made twice.
+    let (reading, holdings) = match [of_links, of_locks].into_iter().find(|it| it.at.is_none()) {
+        Some(failed) if holdings.is_some() => (failed, None),
+        _ => (reading, holdings),
+    };
     let link = overview.as_deref().and_then(|view| link_to(view, LedgerId::VENUE));
     // Without the ledger's word, none that the venue lists is known to have been paid.
     let payouts = match link {

@@ -14,7 +14,6 @@ use wire::stream::is_loopback;
 
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
-use crate::served;
 use crate::service::{open_files_max, stop_requested, until_stopped};
 use crate::target::DeploymentFile;
 
@@ -82,9 +81,6 @@ impl Gateway {
             tokio::spawn(gateway::stream::serve(gateway.clone(), listener, identity));
         }
         if let Some(address) = &self.http {
-            if let Err(error) = served::record(gateway.deployment().id, &self.deployment.path) {
-                tracing::debug!(%error, "clients on this machine will need the deployment file");
-            }
             let listener = host.net.listen(address).await?;
             tracing::info!(address = listener.address(), tls = tls.is_some(), "serving HTTP");
             let sites = api::Sites { has_certificate: tls.is_some(), allowed: self.allow_host };

@@ -6,7 +6,8 @@ use wire::*;
 
 use super::Ledger;
 use super::leaving::leave_if_nothing_runs;
-use super::outcomes::{Fate, is_harmful_twice, is_inadmissible, leaves_undone};
+use super::outcomes::{Fate, is_inadmissible};
+use super::signers::Signers;
 use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::clock::Called;
@@ -188,18 +189,11 @@ impl Ledger {
     async fn settle(&self, signed: Box<Signed>, holder: Holder) -> Result<Receipt> {
         let unsent = &self.0.unsent;
         unsent.begin(&signed.command);
-        let (request, signed) = encode_submission(signed, None);
+        let signers = self.0.signers.as_ref().inspect(|it| self.prepare_signers(it));
+        let (request, signed) = encode_submission(signed, signers.map(|_| Encoding::Borsh));
         let mut answer = self.send(&signed.command, request, holder).await;
-        // Orders that expire in an overload's queues are confirmed together, as shed ones are.
-        if let Some(refusal) = self.unconfirmed(&signed, &answer)
-            && !(refusal == Refusal::DeadlinePassed
-                && Box::pin(self.is_revoked(&signed.command)).await)
-        {
-            answer = Box::pin(self.confirm(&signed, refusal)).await;
-        } else if matches!(answer, Ok(Response::Receipt(Receipt { outcome: Ok(_), .. })))
-            && self.confirms_success_of(&signed.command.action)
-        {
-            answer = Box::pin(self.confirm_success(&signed)).await;
+        if let Some(signers) = signers {
+            answer = Box::pin(self.check_answer(signers, &signed, answer)).await;
         } else if let Err(Failure { refusal: Some(refusal), in_doubt }) = &mut answer {
             // The caller still has the bytes.
             *in_doubt |= holder == Holder::Caller && is_too_new(&signed.command.action, refusal);
@@ -247,31 +241,32 @@ impl Ledger {
         Err(Error::Unknown { signed, cause })
     }
 
-    /// What a gateway's `answer` says was left undone, if a second command on that word could do harm.
-    fn unconfirmed(&self, signed: &Signed, answer: &Result<Response, Failure>) -> Option<Refusal> {
-        let action = &signed.command.action;
-        if !self.uses_gateway() || self.0.options.trusts_gateway || !is_harmful_twice(action) {
-            return None;
-        }
-        match answer {
+    /// Puts what a replica has signed in place of a gateway's `answer`.
+    async fn check_answer(
+        &self,
+        signers: &Signers,
+        signed: &Signed,
+        answer: Result<Response, Failure>,
+    ) -> Result<Response, Failure> {
+        let said = match answer {
+            Ok(Response::SignedAnswer(it)) => {
+                match self.verified_receipt(signers, &signed.command, &it).await {
+                    Ok(receipt) => return Ok(Response::Receipt(receipt)),
+                    Err(error) => Refusal::invalid(error),
+                }
+            }
+            Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. })) => refusal,
+            Ok(_) => Refusal::invalid("that it ran"),
             // The remedy is more signatures on the same command, which still runs only once.
-            Ok(Response::Receipt(Receipt {
-                outcome: Err(Refusal::QuorumShort { .. }), ..
-            }))
-            | Err(Failure { refusal: Some(Refusal::QuorumShort { .. }), .. })
-                if action.operation().is_some() =>
+            Err(Failure { refusal: Some(Refusal::QuorumShort { .. }), .. })
+                if signed.command.action.operation().is_some() =>
             {
-                None
+                return answer;
             }
-            Ok(Response::Receipt(Receipt { outcome, .. })) if leaves_undone(action, outcome) => {
-                let in_part = || Refusal::invalid("an order was not placed in full");
-                Some(outcome.clone().err().unwrap_or_else(in_part))
-            }
-            Err(Failure { refusal, in_doubt: false }) if !is_inadmissible(signed) => {
-                refusal.clone()
-            }
-            _ => None,
-        }
+            Err(Failure { refusal: Some(it), in_doubt: false }) if !is_inadmissible(signed) => it,
+            Err(_) => return answer,
+        };
+        self.confirm(signed, said).await
     }
 
     /// The answer that a replica gives in place of a gateway's `refusal`.
@@ -304,29 +299,6 @@ impl Ledger {
             }
         }
         let cause = format_args!("no replica confirms what the gateway says: {refusal}");
-        Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })
-    }
-
-    fn confirms_success_of(&self, action: &Action) -> bool {
-        let options = &self.0.options;
-        self.uses_gateway()
-            && options.proves_reads
-            && !options.trusts_gateway
-            && !action.is_report()
-    }
-
-    /// The receipt that a replica gives in place of a gateway's word that a command ran.
-    async fn confirm_success(&self, signed: &Signed) -> Result<Response, Failure> {
-        if let Some(_turn) = self.inquiry().await {
-            if let Some(receipt) = self.signed_receipt(&signed.command).await {
-                return Ok(Response::Receipt(receipt));
-            }
-            if let Some(Ok(receipt)) = self.without_gateway().second_opinion(signed).await {
-                return Ok(receipt);
-            }
-        }
-        let cause =
-            "the gateway says that it ran, but no replica in the deployment file confirms that";
         Err(Failure { refusal: Some(Refusal::invalid(cause)), in_doubt: true })
     }
 

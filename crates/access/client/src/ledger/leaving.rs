@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use wire::stream::Response;
-use wire::{Command, Receipt, Refusal};
+use wire::{Command, Receipt, Refusal, decode};
 
 use super::Ledger;
 use crate::Connection;
@@ -30,12 +30,15 @@ impl Ledger {
 /// Follows a gateway's answer to a command that was sent in time. One at which some commands still
 /// run is only overloaded, and resending all the others would add to that.
 pub(super) fn leave_if_nothing_runs(connection: &Connection, place: &Place, response: &Response) {
-    match response {
-        Response::Receipt(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => {
-            if !place.has_another_run() {
-                connection.close();
-            }
-        }
-        _ => place.note_run(),
+    let is_late = |receipt: &Receipt| receipt.outcome == Err(Refusal::DeadlinePassed);
+    let is_late = match response {
+        Response::Receipt(receipt) => is_late(receipt),
+        Response::SignedAnswer(signed) => decode(&signed.body).is_ok_and(|it| is_late(&it)),
+        _ => false,
+    };
+    if !is_late {
+        place.note_run();
+    } else if !place.has_another_run() {
+        connection.close();
     }
 }

@@ -7,6 +7,8 @@ mod outcomes;
 mod reports;
 mod requests;
 mod revocations;
+mod signed;
+mod signers;
 mod time;
 
 use std::sync::Arc;
@@ -20,13 +22,13 @@ use wire::stream::{Request, Response};
 use wire::*;
 
 pub use self::commands::Forwarded;
+use self::signers::Signers;
 use crate::backoff::Backoff;
 use crate::clock::Called;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
 use crate::meanings::Meanings;
 use crate::outbox::Outbox;
-use crate::proven::Verifier;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
 use crate::unsent::Unsent;
@@ -35,9 +37,9 @@ use crate::{Connection, Endpoint, Error, Options, Result};
 /// A report that has waited longer would replace a newer one, and version 3 would take it for new.
 const REPORT_LIFE_MAX: Span = Span::seconds(2);
 
-/// A handle on one ledger. Clones share a connection. If it has a verifier, that checks its reads.
+/// A handle on one ledger. Clones share a connection.
 #[derive(Clone)]
-pub struct Ledger(Arc<Inner>, Option<Arc<Verifier>>);
+pub struct Ledger(Arc<Inner>);
 
 struct Inner {
     name: String,
@@ -48,6 +50,8 @@ struct Inner {
     options: Options,
     /// The same ledger without the gateway, if there is one.
     direct: Option<Ledger>,
+    /// Who must have signed its answers, if they come through a gateway that is not trusted.
+    signers: Option<Arc<Signers>>,
     /// Those who wait for the clock take this in turn, so their commands stay in order.
     clock_reading: tokio::sync::Mutex<Option<time::Lead>>,
     meanings: Arc<Meanings>,
@@ -75,62 +79,56 @@ impl Ledger {
         let info = &deployment.ledgers[id.index()];
         let dialer = Dialer { host: host.clone(), deployment: deployment.id, ledger: id };
         let finder = Arc::new(Finder::new(dialer.clone(), directory.clone()));
-        Self(
-            Arc::new(Inner {
-                name: info.name.clone(),
-                pace: deployment.protocol.pace,
-                ledger_count: deployment.ledgers.len(),
-                redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
-                options,
-                direct: None,
-                meanings: meanings.clone(),
-                names: Default::default(),
-                clock_reading: Default::default(),
-                last_seen: Default::default(),
-                outbox: Outbox::default(),
-                inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
-                revocations: Default::default(),
-                requests: Arc::default(),
-                unsent: Arc::default(),
-            }),
-            None,
-        )
+        Self(Arc::new(Inner {
+            name: info.name.clone(),
+            pace: deployment.protocol.pace,
+            ledger_count: deployment.ledgers.len(),
+            redialer: Redialer::new(dialer, Access::Replicas(finder, Wanted::Leader)),
+            options,
+            direct: None,
+            signers: None,
+            meanings: meanings.clone(),
+            names: Default::default(),
+            clock_reading: Default::default(),
+            last_seen: Default::default(),
+            outbox: Outbox::default(),
+            inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
+            revocations: Default::default(),
+            requests: Arc::default(),
+            unsent: Arc::default(),
+        }))
     }
 
     /// The same ledger through a gateway.
-    pub(crate) fn through(&self, gateway: &Endpoint) -> Self {
-        self.sibling(Access::Gateway(gateway.clone()), Some(self.clone()))
+    pub(crate) fn through(&self, gateway: &Endpoint, deployment: &Deployment) -> Self {
+        let signers = (!self.0.options.trusts_gateway).then(|| Signers::new(deployment, self.id()));
+        self.sibling(Access::Gateway(gateway.clone()), Some(self.clone()), signers.map(Arc::new))
     }
 
-    fn sibling(&self, access: Access, direct: Option<Ledger>) -> Self {
-        Self(
-            Arc::new(Inner {
-                name: self.0.name.clone(),
-                pace: self.0.pace,
-                ledger_count: self.0.ledger_count,
-                redialer: Redialer::new(self.redialer().dialer().clone(), access),
-                options: self.0.options.clone(),
-                direct,
-                meanings: self.0.meanings.clone(),
-                names: Default::default(),
-                clock_reading: Default::default(),
-                last_seen: Default::default(),
-                outbox: Outbox::default(),
-                inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
-                revocations: Default::default(),
-                requests: self.0.requests.clone(),
-                unsent: self.0.unsent.clone(),
-            }),
-            self.1.clone(),
-        )
-    }
-
-    pub(crate) fn checked_by(&self, verifier: Option<&Arc<Verifier>>) -> Self {
-        Self(self.0.clone(), verifier.cloned())
-    }
-
-    pub(crate) fn verifier(&self) -> Option<&Verifier> {
-        self.1.as_deref()
+    fn sibling(
+        &self,
+        access: Access,
+        direct: Option<Ledger>,
+        signers: Option<Arc<Signers>>,
+    ) -> Self {
+        Self(Arc::new(Inner {
+            name: self.0.name.clone(),
+            pace: self.0.pace,
+            ledger_count: self.0.ledger_count,
+            redialer: Redialer::new(self.redialer().dialer().clone(), access),
+            options: self.0.options.clone(),
+            direct,
+            signers,
+            meanings: self.0.meanings.clone(),
+            names: Default::default(),
+            clock_reading: Default::default(),
+            last_seen: Default::default(),
+            outbox: Outbox::default(),
+            inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
+            revocations: Default::default(),
+            requests: self.0.requests.clone(),
+            unsent: self.0.unsent.clone(),
+        }))
     }
 
     pub(crate) fn without_gateway(&self) -> &Self {
@@ -173,7 +171,7 @@ impl Ledger {
     }
 
     fn by_access(&self, access: Access) -> Self {
-        self.sibling(access, self.0.direct.clone())
+        self.sibling(access, self.0.direct.clone(), self.0.signers.clone())
     }
 
     /// The connection to the leader or gateway, however long it takes to have one. It is closed
@@ -259,7 +257,8 @@ impl Ledger {
     }
 
     /// Gets an answer to a request that is safe to repeat. For a command, any error but
-    /// [`Error::Unknown`] means what it does from [`submit`](Self::submit).
+    /// [`Error::Unknown`] means what it does from [`submit`](Self::submit). Any other answer is not
+    /// checked, so read with [`query`](Self::query).
     pub async fn ask(&self, request: &Request) -> Result<Response> {
         if let Request::Submit(signed) = request {
             return Box::pin(self.submit(signed.clone())).await.map(Response::Receipt);
@@ -338,7 +337,8 @@ impl Ledger {
 
     /// Repeats `request` until it is answered or refused for good, and keeps the `last` refusal.
     async fn keep_trying(&self, request: &Request, last: &mut Option<Refusal>) -> Option<Response> {
-        let may_leave = self.uses_gateway() && matches!(request, Request::Query { .. });
+        let may_leave =
+            self.uses_gateway() && matches!(request, Request::Query { .. } | Request::Read(_));
         let request = Bytes::from(encode(request));
         let mut backoff = Backoff::default();
         loop {

@@ -82,7 +82,7 @@ impl Ledger {
     /// The listings of 500 markets take 60 kB, so it first asks a small question, for its block's term.
     async fn renew(self, names: Arc<Named>, known_in: u64) -> Result<Reading> {
         if self.id() == LedgerId::VENUE {
-            let term = self.checked_by(None).margin(Key([0; 32])).await?.at.term;
+            let term = self.margin(Key([0; 32])).await?.at.term;
             if term.checked_sub(known_in).is_some_and(|elections| elections < ELECTIONS_MAX) {
                 return Ok(Reading { names, term, read_at: Instant::now(), renewal: None });
             }

@@ -1,7 +1,7 @@
-//! Checking a gateway's word that a command did not run.
+//! Asking a replica what became of a command that has no signed receipt.
 //!
 //! A gateway that passed a command on and called it refused would have its client sign another, and
-//! both would run. So such an answer counts only once a replica has signed it.
+//! both would run. So a refusal that reached no block counts only once a replica has signed for it.
 
 use std::time::Duration;
 
@@ -17,40 +17,6 @@ use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::redial::Access;
 use crate::{Error, Result};
-
-/// Whether a second such command would add to what the first did.
-pub(super) fn is_harmful_twice(action: &Action) -> bool {
-    match action.inner() {
-        Action::Trade { instructions, .. } => {
-            instructions.iter().any(|it| it.new_order().is_some())
-        }
-        Action::Report { .. }
-        | Action::TimedReport { .. }
-        | Action::Extend { .. }
-        | Action::FundSubAccount { upkeep: Upkeep::Extend { .. }, .. }
-        | Action::Keep { upkeep: Upkeep::Extend { .. }, .. }
-        | Action::DeadMansSwitch { .. }
-        | Action::Prefer { .. }
-        | Action::ApproveAgent { .. } => false,
-        _ => true,
-    }
-}
-
-/// Whether `outcome` says that the action was refused, or that some of an order neither traded nor rests.
-pub(super) fn leaves_undone(action: &Action, outcome: &Outcome) -> bool {
-    let Action::Trade { instructions, .. } = action else { return outcome.is_err() };
-    let Ok(Done::Traded { results }) = outcome else { return true };
-    instructions.iter().enumerate().any(|(place, it)| match (it.new_order(), results.get(place)) {
-        (Some(order), Some(InstructionResult::Placed { filled, open, .. })) => {
-            let may_wait = order.trigger.is_some()
-                || matches!(it, Instruction::PlaceWith { options, .. } if options.trail.is_some())
-                || matches!(order.kind, OrderKind::Limit { .. } | OrderKind::PostOnly { .. });
-            filled.0.checked_add(open.0) != Some(order.size.0)
-                || (!may_wait && *filled != order.size)
-        }
-        (order, _) => order.is_some(),
-    })
-}
 
 /// Whether no leader would take these bytes, which is plain without asking one.
 pub(super) fn is_inadmissible(signed: &Signed) -> bool {
@@ -80,9 +46,9 @@ impl Ledger {
     /// A command's receipt under a replica's signature, by way of any gateway. It is `None` if the
     /// command may still run, or no replica says.
     pub(super) async fn signed_receipt(&self, command: &Command) -> Option<Receipt> {
-        let (direct, id) = (self.0.direct.as_ref().unwrap_or(self), command.id());
-        let signed = self.signed_outcome(id, &direct.identities()).await.ok()?;
-        signed.verified_receipt(&(command.deployment, self.id(), id), &direct.identities())
+        let (replicas, id) = (self.believed_identities().await.ok()?, command.id());
+        let signed = self.signed_outcome(id, &replicas).await.ok()?;
+        signed.verified_receipt(&(command.deployment, self.id(), id), &replicas)
     }
 
     /// What became of an order that was shed, although a copy of it may be elsewhere. It is revoked

@@ -147,10 +147,10 @@ impl Ledger {
     fn settle_batch(&self, wanted: Vec<Wanted>) -> BoxFuture<'_, Lists> {
         Box::pin(async move {
             let orders = Vec::from_iter(wanted.iter().map(|it| it.0));
+            let replicas = self.believed_identities().await?;
             let answer = if self.uses_gateway() {
                 let secrets = wanted.iter().map(|it| it.1).collect();
-                let request =
-                    Request::RevokeOwn { orders, secrets, replicas: self.identities().to_vec() };
+                let request = Request::RevokeOwn { orders, secrets, replicas: replicas.clone() };
                 self.connection().await.call(&request).await
             } else {
                 _ = timeout(COMMAND_TIME_MAX, self.send_revocations(&wanted)).await;
@@ -162,7 +162,7 @@ impl Ledger {
                 Some(_) => return Err(Error::Protocol { expected: "lists of revoked orders" }),
                 None => return Err(self.error(None)),
             };
-            let (replicas, deployment) = (self.identities(), self.redialer().dialer().deployment);
+            let (deployment, _) = self.origin();
             lists.truncate(REVOCATIONS_MAX);
             lists
                 .retain(|it| !self.uses_gateway() || it.is_signed_by_one_of(&replicas, deployment));

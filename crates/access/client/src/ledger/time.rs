@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use wire::{QUORUM, Span, Stamp};
+use wire::{Span, Stamp};
 
 use super::Ledger;
 use crate::{Error, Result};
 
 /// How long the replicas have to confirm a gateway's word. Some clients cannot reach them at all.
 pub(super) const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(2);
-/// How long their word is used, and how long their silence.
+/// How long a replica's word for the ledger's clock is used.
 const CONFIRMATION_KEPT: Duration = Duration::from_secs(60);
 
-/// How far three replicas said that the ledger's clock is ahead of this machine's. A ledger stays
+/// How far a replica has signed that the ledger's clock is ahead of this machine's. A ledger stays
 /// ahead once its replicas' clocks have been, since its stamps never go back.
 #[derive(Clone, Copy)]
 pub(super) struct Lead {
@@ -39,23 +39,25 @@ impl Ledger {
     async fn read_clock(&self) -> Result<Stamp> {
         let clock = self.redialer().clock();
         let mut lead = self.0.clock_reading.lock().await;
-        if clock.is_stale() {
-            let overview = self.overview().await?;
-            clock.set(overview.at.stamp);
-        }
         if clock.now().is_none() {
             self.connection().await;
         }
         let now = || clock.now().ok_or_else(|| self.unreachable(None));
-        if !self.is_believed(now()?, *lead) && Lead::recent(*lead).is_none() {
-            *lead = self.confirm_lead().await;
+        let is_believed = self.is_believed(now()?, *lead);
+        if !is_believed || clock.is_stale() {
+            let stamp = match self.overview().await {
+                Ok(overview) => overview.at.stamp,
+                Err(error) if is_believed => return Err(error),
+                Err(_) => {
+                    let (ledger, ahead) = (self.0.name.clone(), self.ahead(now()?));
+                    return Err(Error::ClockAhead { ledger, ahead });
+                }
+            };
+            clock.set(stamp);
+            *lead = Some(Lead { ahead: self.ahead(stamp), asked_at: Instant::now() });
+            return Ok(stamp);
         }
-        let now = now()?;
-        if !self.is_believed(now, *lead) {
-            clock.doubt();
-            return Err(Error::ClockAhead { ledger: self.0.name.clone(), ahead: self.ahead(now) });
-        }
-        Ok(now)
+        now()
     }
 
     fn ahead(&self, stamp: Stamp) -> Span {
@@ -66,17 +68,6 @@ impl Ledger {
         let confirmed = || Lead::recent(lead).map_or(0, |lead| lead.ahead.0);
         !self.uses_gateway()
             || self.ahead(now).0.saturating_sub(confirmed()) <= self.0.options.clock_skew_max.0
-    }
-
-    async fn confirm_lead(&self) -> Option<Lead> {
-        let direct = self.0.direct.as_ref()?;
-        let statuses = direct.current_statuses(CONFIRMATION_TIME_MAX).await;
-        let stamps =
-            statuses.into_iter().filter_map(|(_, status)| Some(status.ok()?.executed.stamp));
-        let mut leads = Vec::from_iter(stamps.map(|stamp| self.ahead(stamp)));
-        leads.sort_unstable();
-        let ahead = leads.into_iter().nth_back(QUORUM - 1).unwrap_or_default();
-        Some(Lead { ahead, asked_at: Instant::now() })
     }
 }
 

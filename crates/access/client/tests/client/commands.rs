@@ -515,6 +515,20 @@ async fn a_gateways_clock_that_is_ahead_is_believed_once_three_replicas_confirm_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replaced_replicas_key_is_not_believed_after_five_minutes() {
+    let replicas = Scripted::start().await;
+    let venue = with_gateway(&replicas).venue().clone();
+    venue.margin(Key::FUND).await.unwrap();
+    let heir = SecretKey::from_phrase("heir").public();
+    {
+        let holder = &mut replicas.script().roster[4];
+        (holder.identity, holder.generation) = (heir, 1);
+    }
+    sleep(300_000 * MS).await;
+    assert_eq!(venue.margin(Key::FUND).await.unwrap_err().code(), "unproven");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_busy_trader_never_waits_for_names_and_still_learns_within_a_second_that_one_changed() {
     let (replicas, market) = (Scripted::start().await, MarketId(900));
     replicas.script().markets = vec![Market::standard(market, "FIRST")];

@@ -150,12 +150,16 @@ impl Scripted {
             }
             if let Some(frame) = frame {
                 let Call { id, request } = decode(&frame.ok()??).unwrap();
-                if matches!(request, Request::Submit(_) | Request::Outcome { .. })
-                    && std::mem::take(&mut self.script().stalls)
+                if matches!(
+                    request,
+                    Request::Submit(_)
+                        | Request::SubmitForSignature { .. }
+                        | Request::Outcome { .. }
+                ) && std::mem::take(&mut self.script().stalls)
                 {
                     return std::future::pending().await;
                 }
-                if let Some(response) = self.answer(seat, id, request, &mut streams) {
+                if let Some(response) = self.answer_as_gateway(seat, id, request, &mut streams) {
                     writer.queue(&encode(&Answer { id, response }));
                 }
             }
@@ -166,6 +170,47 @@ impl Scripted {
             }
             writer.flush().await.ok()?;
         }
+    }
+
+    /// A seat also serves as a gateway, which has signatures from the replicas that are not paused.
+    fn answer_as_gateway(
+        &self,
+        seat: usize,
+        id: u64,
+        request: Request,
+        streams: &mut BTreeMap<u64, (bool, u64)>,
+    ) -> Option<Response> {
+        let key = |seat| fixtures::key("identity", LedgerId::VENUE, seat);
+        let ledger = (&self.deployment, LedgerId::VENUE);
+        let (plain, question) = match request {
+            Request::Replicas { challenge } => {
+                let script = self.script();
+                let awake = (0..KEYS).filter(|it| script.moods[*it] != Mood::Paused).map(key);
+                let evidence = fixtures::replica_evidence(ledger, challenge, awake, &script.roster);
+                return Some(Response::Replicas(evidence));
+            }
+            Request::SubmitForSignature { signed, .. } => {
+                let command = signed.command.clone();
+                return Some(match self.answer(seat, id, Request::Submit(signed), streams)? {
+                    Response::Receipt(it) => {
+                        Response::SignedAnswer(fixtures::signed_receipt(&command, &it, &key(seat)))
+                    }
+                    refused => refused,
+                });
+            }
+            Request::Read(it) => (
+                Request::Query { query: it.parse().unwrap(), consistency: it.consistency },
+                Some(it),
+            ),
+            plain => (plain, None),
+        };
+        Some(match (self.answer(seat, id, plain, streams)?, question) {
+            (Response::View { at, view }, Some(question)) => {
+                let origin = (self.deployment.id, LedgerId::VENUE);
+                Response::SignedAnswer(question.answer(origin, at, Ok(view), &key(seat)))
+            }
+            (response, _) => response,
+        })
     }
 
     fn answer(

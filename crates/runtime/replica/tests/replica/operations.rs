@@ -106,6 +106,31 @@ async fn a_client_whose_file_lists_only_replaced_replicas_asks_a_linked_ledger()
     assert_eq!(read.unwrap().value, counter(3));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_gateways_client_with_the_founding_file_follows_every_replacement() {
+    let (mut home, me) = (Group::home().await, alice().public());
+    let _venue = Group::start(&home.world, VENUE, Options::default()).await;
+    let (_machine, gateway) = crate::feeds::backlogs::start_gateway(&home).await;
+    let connect = |world: &host::simulated::World, name| {
+        let mut file = deployment(1);
+        let replicas = file.ledgers.iter_mut().flat_map(|it| &mut it.replicas);
+        replicas.for_each(|it| it.client_address = "nowhere:2".into());
+        let options = client::Options { gateway: Some(gateway.clone()), ..Default::default() };
+        Client::with_options(world.machine(name).start(), file, options).ledgers()[1].clone()
+    };
+    let count = async |ledger: &client::Ledger| {
+        ledger.execute(&alice(), add(me, 1)).await.unwrap();
+        ledger.query(Query::Holdings { owner: me }, Consistency::Linearizable).await.unwrap().value
+    };
+    let early = connect(&home.world, "early");
+    assert_eq!(count(&early).await, counter(1));
+    for seat in 0..KEYS {
+        replace(&mut home, seat).await;
+        assert_eq!(count(&early).await, counter(2 + seat as u64));
+    }
+    assert_eq!(count(&connect(&home.world, "late")).await, counter(7));
+}
+
 /// A known issue: a liar with retired keys could give the same answers as those two.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the ledger was not found: Unreachable")]

@@ -4,10 +4,12 @@ mod show;
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use backing::{Checked, Report, STATEMENT_BYTES_MAX, Statement, Verdict};
 use certified::Fault;
+use client::Options;
 use host::Host;
 use jiff::civil::Date;
 use serde_json::json;
@@ -54,6 +56,10 @@ struct Scope {
     /// Compare only this account's claims with their liens
     #[arg(long, value_name = "KEY", conflicts_with = "full")]
     account: Option<Key>,
+    /// Refuse a proof that is older than this by this machine's clock
+    #[arg(long, env = "TIDEWATER_PROOF_AGE_MAX", value_name = "DURATION")]
+    #[arg(default_value_t = Options::default().proof_age_max)]
+    proof_age_max: Span,
 }
 
 /// Save a statement, which anyone can verify with only the deployment file
@@ -102,7 +108,12 @@ impl Scope {
     async fn check(&self, target: &Target) -> Outcome<Checked> {
         let all = if self.full { Selection::All } else { Selection::None };
         let records = self.account.map_or(all, Selection::Owner);
-        let client = target.connect()?.followers();
+        let options = Options {
+            proof_age_max: self.proof_age_max,
+            key_memory: Arc::new(crate::seen_keys::OnDisk),
+            ..Options::default()
+        };
+        let client = target.connect_with(options)?.followers();
         let checked =
             backing::check_evidence(&client, records).await?.map_err(|fault| match fault {
                 Fault::NoQuorum(_) | Fault::WrongRoot | Fault::WrongMessages(_) => {

@@ -3,7 +3,6 @@
 mod arrival;
 mod input;
 mod line;
-mod listings;
 mod replay;
 pub mod set_price;
 mod walk;
@@ -14,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use client::Client;
+use client::{At, Client};
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use host::Random;
@@ -96,7 +95,6 @@ pub struct Reporters {
     pub keys: Vec<SecretKey>,
     /// Whether any report may have run.
     has_reported: AtomicBool,
-    listings: listings::ListingsReader,
 }
 
 impl Oracle {
@@ -142,12 +140,8 @@ impl Oracle {
             if self.walk {
                 let listings = reporters.listings().await?;
                 // The venue's prices are these, unless `set-price` has moved one.
-                if reporters.are_a_majority()
-                    && walk::latest_prices(&listings) != prices
-                    && let Some(proven) =
-                        listings::with_proven_prices(&reporters.client, &listings).await
-                {
-                    prices = walk::latest_prices(&proven);
+                if reporters.are_a_majority() {
+                    prices = walk::latest_prices(&listings);
                 }
                 walk::step(&mut prices, &listings, &random);
             }
@@ -174,7 +168,7 @@ impl Oracle {
             loop {
                 let listings = reporters.listings().await?;
                 if self.still {
-                    reporters.make_up(&mut prices, &listings, table.names()).await;
+                    walk::make_up(&mut prices, &listings, table.names());
                 }
                 reporters.report(&listings, &prices).await?;
                 let left = until.saturating_sub(began.elapsed());
@@ -190,29 +184,14 @@ impl Oracle {
 
 impl Reporters {
     pub fn new(client: Client, keys: Vec<SecretKey>) -> Self {
-        Self { client, keys, has_reported: AtomicBool::new(false), listings: Default::default() }
+        Self { client, keys, has_reported: AtomicBool::new(false) }
     }
 
     /// Reports every listed price, first making one up for each that `prices` lacks.
     pub async fn report_all(&self, prices: &mut Prices) -> Outcome {
         let listings = self.listings().await?;
-        self.make_up(prices, &listings, &[]).await;
+        walk::make_up(prices, &listings, &[]);
         self.report(&listings, prices).await
-    }
-
-    /// Adds a price for each listed name that lacks one, but for those `excepted`.
-    async fn make_up(&self, prices: &mut Prices, listings: &Listings, excepted: &[String]) {
-        let missing = |listings: &Listings| {
-            let mut opening = walk::opening_prices(listings);
-            opening.retain(|name, _| !excepted.contains(name) && !prices.contains_key(name));
-            opening
-        };
-        if !missing(listings).is_empty()
-            && let Some(proven) = listings::with_proven_prices(&self.client, listings).await
-        {
-            let made_up = missing(&proven);
-            prices.extend(made_up);
-        }
     }
 
     /// Reports `prices` and no others. It waits out an outage, and fails only if the venue will not
@@ -269,8 +248,11 @@ impl Reporters {
 
     async fn listings(&self) -> Outcome<Listings> {
         loop {
-            match self.listings.read(&self.client).await {
-                Ok(listings) => return Ok(listings),
+            match self.client.venue().listings().await {
+                Ok(At { value: listings, .. }) => {
+                    self.client.adopt_names(&(&listings).into());
+                    return Ok(listings);
+                }
                 Err(error) => self.wait_out(error).await?,
             }
         }
@@ -279,7 +261,7 @@ impl Reporters {
     /// Pauses after an error that may pass, and fails after any other.
     async fn wait_out(&self, error: client::Error) -> Outcome {
         match error {
-            client::Error::Refused(refusal) if self.is_final(&refusal) => Err(match refusal {
+            client::Error::Refused(refusal) if is_final(&refusal) => Err(match refusal {
                 Refusal::NotAllowed => Failure::bad_input(
                     "not_allowed",
                     "a key given with --key is not one of the venue's reporters",
@@ -293,15 +275,9 @@ impl Reporters {
             }
         }
     }
+}
 
-    /// A gateway's refusal has no proof, so it counts only where the deployment file agrees.
-    fn is_final(&self, refusal: &Refusal) -> bool {
-        if self.client.venue().uses_gateway() {
-            let listed = &self.client.deployment().venue.reporters;
-            let has_stranger = self.keys.iter().any(|it| !listed.contains(&it.public()));
-            return *refusal == Refusal::NotAllowed && has_stranger;
-        }
-        // A venue that was restored may be back at an earlier version, which the next report follows.
-        !refusal.is_retryable() && !matches!(refusal, Refusal::NotActivated { .. })
-    }
+/// A venue that was restored may be back at an earlier version, which the next report follows.
+fn is_final(refusal: &Refusal) -> bool {
+    !refusal.is_retryable() && !matches!(refusal, Refusal::NotActivated { .. })
 }

@@ -35,6 +35,14 @@ pub fn latest_prices(listings: &Listings) -> Prices {
     prices
 }
 
+/// Adds a price for each listed name that lacks one, but for those `excepted`.
+pub fn make_up(prices: &mut Prices, listings: &Listings, excepted: &[String]) {
+    for (name, price) in opening_prices(listings).into_iter().filter(|it| !excepted.contains(&it.0))
+    {
+        prices.entry(name).or_insert(price);
+    }
+}
+
 /// Moves every price but the stablecoins' a little.
 pub fn step(prices: &mut Prices, listings: &Listings, random: &Random) {
     let stable = |name: &str| {

@@ -75,7 +75,7 @@ impl Collateral {
     pub async fn run(self, output: Output) -> Outcome {
         let key = self.signer.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
-        let all = client::whereabouts_to_act_on(&client, key, READ_WAIT);
+        let all = client::whereabouts(&client, key, READ_WAIT);
         let (labels, all, lanes) = tokio::join!(Labels::read(&client), all, stuck::survey(&client));
         let text =
             show::whereabouts(&all, &labels, if self.all { usize::MAX } else { LIENS_SHOWN });

@@ -31,7 +31,7 @@ pub struct Selection {
 struct Failures(Vec<(LienId, Error)>);
 
 pub async fn survey(owner: &Trader) -> Whereabouts {
-    client::whereabouts_to_act_on(owner.client(), owner.key(), READ_WAIT).await
+    client::whereabouts(owner.client(), owner.key(), READ_WAIT).await
 }
 
 /// The venue cannot release a lock that it has not heard of, so this waits a moment for any such.

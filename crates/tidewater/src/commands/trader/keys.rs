@@ -72,7 +72,7 @@ impl Agent {
         let owner = self.signer.trader()?;
         let mut is_stranger = false;
         if self.revoke
-            && let Ok(Ok(account)) = timeout(READ_WAIT, owner.without_proofs().account()).await
+            && let Ok(Ok(account)) = timeout(READ_WAIT, owner.account()).await
         {
             is_stranger = account.agents.iter().all(|it| it.key != agent);
         }

@@ -1,12 +1,11 @@
-//! Markets and assets by name. What is signed never depends on a gateway's listings.
+//! Markets and assets by name. The file gives the founders, and the venue's replicas the rest.
 
 use client::Client;
 use tokio::time::timeout;
-use wire::{AssetId, AssetName, Deployment, ListedAsset, MarketId, Names};
+use wire::{AssetId, AssetName, ListedAsset, MarketId, Names};
 
 use super::READ_WAIT;
 use crate::failure::{Failure, Outcome};
-use crate::output::print_aside;
 use crate::target::unknown;
 
 /// The market called `name`.
@@ -61,12 +60,7 @@ fn unconfirmed(name: &str, error: client::Error) -> Failure {
     Failure::new(error.code(), message)
 }
 
-/// A client of the replicas, whose findings do not change what `client` means by a number.
-fn apart(client: &Client) -> Client {
-    Client::new(host::Host::real(), Deployment::clone(client.deployment()))
-}
-
-/// Names to print. They may rest on a gateway's word, so nothing that is signed uses them.
+/// Names to print. Reading them does not change what the client means by a number.
 pub struct Labels {
     names: Names,
     /// The venue's assets whose prices are not in doubt.
@@ -83,16 +77,8 @@ impl Labels {
         let listed = Names::from(&listings.value);
         match names.conflict_with(&listed) {
             None => names.extend_from(listed),
-            // Either a restore has given a number out again, or a gateway lies.
-            Some(conflict) => match timeout(READ_WAIT, apart(client).confirm_names()).await {
-                Ok(Ok(confirmed)) => names = confirmed,
-                _ => {
-                    print_aside(format_args!(
-                        "note: later listings are shown by number, since the replicas do not confirm that {conflict}"
-                    ));
-                    names = client.deployment().founding_names();
-                }
-            },
+            // A restore has given a number out again.
+            Some(_) => names = listed,
         }
         let priced_assets =
             listings.value.assets.into_iter().filter(|it| it.doubt.is_none()).collect();

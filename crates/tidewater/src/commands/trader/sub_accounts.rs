@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use client::{Client, Feed, FeedItem, Trader, Whereabouts};
+use client::{Client, Feed, FeedItem, Ledger, Trader, Whereabouts};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{
-    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Refusal, SecretKey, Span, Topic,
-    TransferKind, Usd,
+    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Message, Refusal, SecretKey, Sent,
+    Span, Topic, TransferKind, Usd,
 };
 
 use super::account::require_answers;
@@ -231,7 +231,14 @@ impl Move {
         let action = Action::MoveCollateral { lien: id, to, amount, life, seize_max };
         let receipt = home.submit(home.sign(&key, action).await?).await?;
         receipt.outcome?;
-        let arrival = arrival(feed, receipt.block, id, to).await;
+        let arrival = async {
+            let ended = arrival(feed, receipt.block, id, to).await?;
+            require_only_move(home, id, receipt.block, ended).await?;
+            // The feed and the records are a gateway's word, and the lien is a replica's.
+            let unseen = || Failure::unknown("outcome_unknown", "the lien does not show the move");
+            has_left(&from, lien).await.then_some(()).ok_or_else(unseen)
+        };
+        let arrival = arrival.await;
         let (asset, name) = (labels.asset_name(lien.asset), name_of(&to, &labels));
         let text = match arrival {
             Ok(()) => format!(
@@ -255,25 +262,23 @@ async fn releasable(from: &Trader, release: Action) -> Outcome<Option<Amount>> {
 }
 
 async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
-    let client = owner.client().without_witnesses();
-    let holdings = client.ledger(id.ledger)?.holdings(owner.key()).await?.value;
-    Ok(holdings.liens.into_iter().find(|it| it.id == id))
+    Ok(owner.holdings(id.ledger).await?.liens.into_iter().find(|it| it.id == id))
 }
 
-/// Waits for the move that `began` in that block to pass a drop from the lien `id` on `to` that account.
+/// Waits for a move to pass a drop from the lien `id` on `to` that account, in a block after the one in
+/// which this move `began`, and returns that block.
 ///
-/// A lien has one move at a time, so the first to end in a later block is this one. A refusal does not
-/// name its request. After one, or after lost updates, a move that arrives may be another.
-async fn arrival(mut feed: Feed, began: u64, id: LienId, to: Key) -> Outcome {
+/// A refusal does not name its request. After one, or after lost updates, a move that arrives may be another.
+async fn arrival(mut feed: Feed, began: u64, id: LienId, to: Key) -> Outcome<u64> {
     let deadline = Instant::now() + MOVE_WAIT;
     while let Ok(Ok(item)) = timeout_at(deadline, feed.next()).await {
-        let events = match item {
-            FeedItem::Update { at, events, .. } if at.number > began => events,
+        let (at, events) = match item {
+            FeedItem::Update { at, events, .. } if at.number > began => (at, events),
             FeedItem::Snapshot { at, .. } if at.number > began => break,
             _ => continue,
         };
         if shows_move(&events, id, to) {
-            return Ok(());
+            return Ok(at.number);
         }
         for event in events {
             if let Event::ReleaseRefused { lien, refusal, .. } = event
@@ -285,6 +290,33 @@ async fn arrival(mut feed: Feed, began: u64, id: LienId, to: Key) -> Outcome {
         }
     }
     Err(Failure::unknown("outcome_unknown", "the move has had no answer, and may yet arrive"))
+}
+
+/// Fails if another move of the lien `id` was asked for after this one `began`, and before an `arrival`.
+///
+/// A lien has one move at a time, but a repair can end one with no event. The arrival is then the next one's.
+async fn require_only_move(home: &Ledger, id: LienId, began: u64, arrival: u64) -> Outcome {
+    let is_move =
+        |it: &Sent| matches!(it.message, Message::MoveRequested { lien, .. } if lien == id);
+    let mut records = home.records(began);
+    let has_another = async {
+        loop {
+            let record = records.next().await?;
+            if record.number >= arrival {
+                return Ok::<_, client::Error>(false);
+            }
+            if record.effects.sent.iter().any(is_move) {
+                return Ok(true);
+            }
+        }
+    };
+    let why = match timeout(MOVE_WAIT, has_another).await {
+        Ok(Ok(false)) => return Ok(()),
+        Ok(Ok(true)) => "another move of that lien began meanwhile",
+        _ => "the ledger's records could not be read",
+    };
+    let why = format!("a move of lien {id} arrived, but may not be this one, since {why}");
+    Err(Failure::unknown("outcome_unknown", why))
 }
 
 fn shows_move(events: &[Event], id: LienId, to: Key) -> bool {

@@ -6,7 +6,7 @@ use certified::StateProof;
 use wire::stream::Response;
 
 use super::keepers::Remote;
-use super::lies::without_addresses;
+use super::liar::without_addresses;
 use super::*;
 
 /// Lists DOGE, which the deployment file knows and the gateway calls PEPE.
@@ -26,16 +26,24 @@ async fn with_a_renamed_market() -> (Remote, MarketId) {
 }
 
 #[tokio::test]
-async fn an_oracle_reports_on_the_names_in_its_file_and_no_others() {
-    let (remote, doge) = with_a_renamed_market().await;
-    let key = remote.kept.rig.site().deployment_path().with_file_name("keys/reporter-0.key");
-    let oracle = remote.line(&format!("oracle --still --price BTC=101 --key {}", key.display()));
-    remote.kept.rig.stop_prices();
-    let _oracle = remote.kept.shell.command(&oracle).stdout(Stdio::null()).spawn().unwrap();
-    let venue = remote.kept.rig.client.venue();
-    let mark = async |id: MarketId| venue.listings().await.unwrap().value.markets[id.index()].mark;
-    becomes(Some(Price::whole(101)), || mark(BTC)).await;
-    assert_eq!(mark(doge).await, None);
+async fn a_market_that_the_file_lacks_is_named_by_a_signed_read() {
+    let (remote, doge) = (Remote::start(|_| {}, |_| false).await, MarketId(3));
+    let (rig, shell) = (&remote.kept.rig, &remote.kept.shell);
+    rig.operate(VENUE, Operation::SetMarket { market: Market::standard(doge, "DOGE") })
+        .await
+        .unwrap();
+    shell.text(&remote.as_owner("cancel --all --market DOGE")).await;
+    let instructions = vec![Instruction::CancelAll { market: Some(doge) }];
+    let sent = remote.liar.commands.lock().unwrap().pop().unwrap();
+    assert_eq!(sent.action, Action::Trade { account: None, instructions });
+
+    let key = rig.site().deployment_path().with_file_name("keys/reporter-0.key");
+    let oracle = remote.line(&format!("oracle --still --price DOGE=7 --key {}", key.display()));
+    rig.stop_prices();
+    let _oracle = shell.command(&oracle).stdout(Stdio::null()).spawn().unwrap();
+    let mark =
+        async || rig.client.venue().listings().await.unwrap().value.markets[doge.index()].mark;
+    becomes(Some(Price::whole(7)), mark).await;
 }
 
 #[tokio::test]
@@ -43,8 +51,13 @@ async fn a_gateway_cannot_rename_a_market_that_the_file_lists() {
     let (remote, market) = with_a_renamed_market().await;
     let preference = Preference::InitialMargin { market, rate: Some(Rate::ONE) };
     remote.kept.owner.prefer(preference).await.unwrap();
-    let shown = remote.kept.shell.text(&remote.as_owner("account --unproven")).await;
-    assert!(shown.contains("market 3") || shown.contains("DOGE"), "{shown}");
+    let shown = remote.kept.shell.text(&remote.as_owner("account")).await;
+    assert!(shown.contains("DOGE") && !shown.contains("PEPE"), "{shown}");
+    for name in ["DOGE", "PEPE"] {
+        let order = remote.as_owner(&format!("order buy {name} 1 --price 1"));
+        remote.kept.shell.fails(&order, 1, "unproven").await;
+    }
+    assert_eq!(*remote.liar.commands.lock().unwrap(), []);
 }
 
 #[tokio::test]
@@ -57,7 +70,7 @@ async fn withheld_credit_that_is_too_little_is_not_said_to_hold_off_liquidation(
         }
     };
     let remote = Remote::start(withhold, |_| false).await;
-    let shown = remote.kept.shell.text(&remote.as_owner("account --unproven")).await;
+    let shown = remote.kept.shell.text(&remote.as_owner("account --trusts-gateway")).await;
     assert!(shown.contains("The account is in breach"), "{shown}");
 }
 

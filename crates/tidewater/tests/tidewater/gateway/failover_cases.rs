@@ -106,7 +106,7 @@ fn line_for(step: &Value) -> Option<&'static str> {
     match step["call"].as_array().map(Vec::as_slice) {
         Some([only]) if only == "exit" => Some("order buy BTC 1 --price 100 --reduce-only"),
         Some([only]) if only == "cancel" => Some("cancel --all"),
-        _ => (step["read"] == "account").then_some("account --unproven"),
+        _ => (step["read"] == "account").then_some("account"),
     }
 }
 
@@ -132,7 +132,9 @@ async fn run_in_a_shell(case: &Value) -> Option<String> {
     let mut steps = vec![];
     for step in case["steps"].as_array().unwrap() {
         let line = line_for(step).unwrap();
-        let line = format!("{line} --json --deployment deployment.toml --gateway {address}");
+        let line = format!(
+            "{line} --trusts-gateway --json --deployment deployment.toml --gateway {address}"
+        );
         let output = shell.run(&line).await;
         balancer.stay();
         let printed = if output.status.success() { output.stdout } else { output.stderr };

@@ -4,7 +4,7 @@ use client::{Client, Options};
 use host::Host;
 use wire::stream::Response;
 
-use super::lies::{Liar, without_addresses};
+use super::liar::{Liar, without_addresses};
 use super::*;
 
 fn accept_all(response: &mut Response) {
@@ -24,9 +24,7 @@ async fn the_command_line_does_not_take_a_gateways_word_that_a_payment_ran() {
     rig.shell.text(&pay).await;
 }
 
-/// An open limit: `journal/bugs/gateway-says-that-a-command-ran.md`.
 #[tokio::test]
-#[should_panic(expected = "the false success was believed")]
 async fn a_false_success_is_not_believed_by_default() {
     let rig = Rig::start().await;
     let (liar, bob) = (Liar::start(&rig, accept_all).await, rig.funded("bob", 1).await.key());
@@ -34,7 +32,5 @@ async fn a_false_success_is_not_believed_by_default() {
     let client = Client::with_options(Host::real(), without_addresses(&rig), options);
     let alice = client.trader(SecretKey::from_phrase("alice"));
     let paid = persist(|| alice.transfer(SALT, bob, Amount::whole(40))).await;
-    // A failed test keeps its cluster's folder.
-    drop(rig);
-    assert!(paid.is_err(), "the false success was believed");
+    assert_eq!(paid.map_err(|it| it.code()), Err("funds_short"), "the false success was believed");
 }

@@ -1,5 +1,6 @@
 //! A keeper and its owner behind a gateway: lost commands, false answers, dark links and wrong clocks.
 
+use std::mem::{Discriminant, discriminant};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -10,7 +11,7 @@ use host::Host;
 use tokio::process::Child;
 use wire::stream::*;
 
-use super::lies::{Liar, without_addresses};
+use super::liar::{Liar, without_addresses};
 use super::*;
 use crate::keepers::Kept;
 use crate::overnight::Skewed;
@@ -57,7 +58,7 @@ impl Remote {
         self.line(&format!("{words} --key owner.key"))
     }
 
-    /// Stops the relay, and waits until no ledger can confirm another's keys.
+    /// Stops the relay, and waits until no ledger has recent news of another.
     async fn darken_links(&self) {
         let rig = &self.kept.rig;
         rig.cluster.kill(RELAY);
@@ -72,9 +73,15 @@ impl Remote {
         self.kept.shell.command(&self.line(&run)).stdout(Stdio::null()).spawn().unwrap()
     }
 
+    /// What a keeper that looks once says is wrong.
+    async fn complaints(&self) -> String {
+        let run = format!("keeper run {} --below 3 --to 3 --once", self.kept.owner.key());
+        String::from_utf8(self.kept.shell.run(&self.line(&run)).await.stderr).unwrap()
+    }
+
     /// Checks that a keeper adds what is needed, and no more in five further `looks` at the margin.
     async fn tops_up_once(&self, looks: &AtomicUsize) {
-        let mut keeper = self.keeper(3, "--proof-age-max 1h");
+        let mut keeper = self.keeper(3, "");
         becomes(true, async || self.kept.spent().await > Amount::ZERO).await;
         let (first, keeper) = (looks.load(SeqCst), Mutex::new(&mut keeper));
         becomes(true, async || {
@@ -133,7 +140,7 @@ async fn a_top_up_with_an_unknown_outcome_is_not_made_again_from_another_asset()
     let mut remote = Remote::start(lose_receipts, |_| false).await;
     remote.liar = Liar::in_front_of(remote.liar.address, never_overdue).await;
     remote.kept.approve_ferro().await;
-    let _keeper = remote.keeper(3, "");
+    let _keeper = remote.keeper(3, "--trusts-gateway");
     let owner = &remote.kept.owner;
     becomes(true, async || claimed(owner).await > Amount::whole(110)).await;
     let first = LOOKS.load(SeqCst);
@@ -158,7 +165,7 @@ async fn a_keeper_uses_a_link_that_has_only_yet_to_echo_a_new_leader() {
         }
     };
     let remote = Remote::start(elect, |_| false).await;
-    let _keeper = remote.keeper(3, "");
+    let _keeper = remote.keeper(3, "--trusts-gateway");
     becomes(NEEDED, || remote.kept.spent()).await;
 }
 
@@ -176,23 +183,23 @@ async fn a_keeper_that_looks_once_waits_for_the_links_after_an_outage() {
     let remote = Remote::start(revive, |_| false).await;
     becomes(NEEDED, async || {
         LOOKS.store(0, SeqCst);
-        remote.keeper(3, "--once").wait().await.unwrap();
+        remote.keeper(3, "--once --trusts-gateway").wait().await.unwrap();
         remote.kept.spent().await
     })
     .await;
 }
 
 #[tokio::test]
-async fn a_keeper_sizes_a_top_up_by_the_proven_price_and_haircut() {
-    static LOOKS: AtomicUsize = AtomicUsize::new(0);
-    let cheapen = |response: &mut Response| match response {
-        Response::View { view: View::Listings(it), .. } => {
+async fn a_keeper_sizes_no_top_up_by_a_false_price_or_haircut() {
+    let cheapen = |response: &mut Response| {
+        if let Response::View { view: View::Listings(it), .. } = response {
             it.assets[0].price = Some(Price(10_000));
             it.assets[0].asset.haircut = Rate(500_000);
         }
-        _ => count_looks(response, &LOOKS),
     };
-    Remote::start(cheapen, |_| false).await.tops_up_once(&LOOKS).await;
+    let remote = Remote::start(cheapen, |_| false).await;
+    becomes(true, async || remote.complaints().await.contains("is not proven")).await;
+    assert_eq!(remote.kept.spent().await, Amount::ZERO);
 }
 
 #[tokio::test]
@@ -225,72 +232,107 @@ fn repeat_first_proofs(response: &mut Response, first: &Mutex<Vec<StateProof>>, 
     }
 }
 
-#[tokio::test]
-async fn states_from_before_a_top_up_do_not_make_a_keeper_repeat_it() {
-    static LOOKS: AtomicUsize = AtomicUsize::new(0);
-    static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
-    static REPEATS: AtomicBool = AtomicBool::new(false);
-    let replay = |response: &mut Response| {
-        count_looks(response, &LOOKS);
-        repeat_first_proofs(response, &FIRST, REPEATS.load(SeqCst));
-        let Response::View { at, view } = response else { return };
-        // The room under the cap is the last thing that a keeper asks before a top-up.
-        if REPEATS.fetch_or(matches!(view, View::Room(_)), SeqCst) {
-            let first = FIRST.lock().unwrap();
-            at.stamp = first.iter().map(|it| it.certified.state.block.stamp).min().unwrap();
-            if let View::Unacknowledged(queued) = view {
-                queued.clear();
-            }
+/// A gateway that answers with what replicas truly signed before the first top-up.
+struct Past {
+    /// The latest answer with each kind of view.
+    answers: Mutex<Vec<(Discriminant<View>, SignedAnswer)>>,
+    is_over: AtomicBool,
+    replays: AtomicUsize,
+}
+
+impl Past {
+    const fn new() -> Self {
+        Self {
+            answers: Mutex::new(vec![]),
+            is_over: AtomicBool::new(false),
+            replays: AtomicUsize::new(0),
         }
-    };
-    let remote = Remote::start(replay, |_| false).await;
-    for ledger in [VENUE, SALTMARSH].map(|it| remote.kept.rig.ledger(it)) {
-        let options = Options { gateway: remote.liar.address.parse().ok(), ..Options::default() };
-        let client =
-            Client::with_options(Host::real(), without_addresses(&remote.kept.rig), options);
-        let (now, owner) = (ledger.overview().await.unwrap().at.stamp, remote.kept.owner.key());
-        client.ledgers()[ledger.id().index()]
-            .state_proof(now, Selection::Owner(owner))
-            .await
-            .unwrap();
     }
-    remote.tops_up_once(&LOOKS).await;
+
+    fn replay(&self, response: &mut Response) {
+        if let Response::Receipt(_) = response {
+            self.is_over.store(true, SeqCst);
+        }
+        let Response::SignedAnswer(signed) = response else { return };
+        let Ok(Response::View { view, .. }) = Response::read(&signed.body) else { return };
+        let is_of_liens = match &view {
+            View::Holdings(it) => !it.liens.is_empty(),
+            other => matches!(other, View::Unacknowledged(_)),
+        };
+        let (kind, mut answers) = (discriminant(&view), self.answers.lock().unwrap());
+        match answers.iter().rfind(|(it, _)| *it == kind) {
+            Some((_, old)) if is_of_liens && self.is_over.load(SeqCst) => {
+                *signed = old.clone();
+                self.replays.fetch_add(1, SeqCst);
+            }
+            _ if is_of_liens => answers.push((kind, signed.clone())),
+            _ => {}
+        }
+    }
+}
+
+/// With the relay away, no top-up reaches the venue, and the link still counts as fresh.
+async fn with_a_silent_relay(lie: fn(&mut Response)) -> Remote {
+    let fresh_for_long = |plan: &mut cluster::Plan| plan.protocol.stale_after = Span::seconds(600);
+    let remote = Remote::with(fresh_for_long, lie, |_| false).await;
+    remote.kept.rig.cluster.kill(RELAY);
+    remote
 }
 
 #[tokio::test]
-#[should_panic = "it topped up twice"]
-async fn states_from_before_a_top_up_do_not_make_the_next_run_repeat_it() {
-    static FIRST: Mutex<Vec<StateProof>> = Mutex::new(vec![]);
-    static REPEATS: AtomicBool = AtomicBool::new(false);
-    let replay = |response: &mut Response| match response {
-        Response::Evidence(bytes) => {
-            let is_home = decode::<StateProof>(bytes).unwrap().certified.state.ledger == SALTMARSH;
-            let owner = SecretKey::from_phrase("owner").public();
-            if is_home && bytes.windows(owner.0.len()).any(|it| it == owner.0) {
-                if !REPEATS.load(SeqCst) {
-                    FIRST.lock().unwrap().clear();
-                }
-                repeat_first_proofs(response, &FIRST, true);
-            }
-        }
-        Response::View { view: View::Room(_), .. } => REPEATS.store(true, SeqCst),
-        Response::View { view: View::Unacknowledged(queued), .. } => queued.clear(),
-        Response::View { at, view: View::Holdings(_) } if REPEATS.load(SeqCst) => {
-            *at = FIRST.lock().unwrap()[0].certified.state.block;
-        }
-        _ => {}
+async fn states_from_before_a_top_up_do_not_make_a_keeper_repeat_it() {
+    static LOOKS: AtomicUsize = AtomicUsize::new(0);
+    static PAST: Past = Past::new();
+    let replay = |response: &mut Response| {
+        count_looks(response, &LOOKS);
+        PAST.replay(response);
     };
-    let fresh_for_long = |plan: &mut cluster::Plan| plan.protocol.stale_after = Span::seconds(600);
-    let remote = Remote::with(fresh_for_long, replay, |_| false).await;
-    remote.kept.rig.cluster.kill(RELAY);
+    with_a_silent_relay(replay).await.tops_up_once(&LOOKS).await;
+    assert!(PAST.replays.load(SeqCst) > 0);
+}
+
+#[tokio::test]
+async fn states_from_before_a_top_up_do_not_make_the_next_run_repeat_it() {
+    static PAST: Past = Past::new();
+    let remote = with_a_silent_relay(|it| PAST.replay(it)).await;
     let spent_after_a_run = async || {
-        remote.keeper(3, "--once --proof-age-max 1h").wait().await.unwrap();
+        remote.keeper(3, "--once").wait().await.unwrap();
         remote.kept.spent().await
     };
     becomes(true, async || spent_after_a_run().await > Amount::ZERO).await;
+    let replays = PAST.replays.load(SeqCst);
     for _ in 0..5 {
         assert_eq!(spent_after_a_run().await, NEEDED, "it topped up twice");
     }
+    assert!(PAST.replays.load(SeqCst) > replays);
+}
+
+#[tokio::test]
+async fn a_move_that_ended_with_no_event_does_not_take_the_next_ones_arrival_for_its_own() {
+    // The feed is made to look as it does when a repair has ended the first move.
+    static HAS_ONE_ENDED: AtomicBool = AtomicBool::new(false);
+    let hide_the_first = |response: &mut Response| {
+        if let Response::Update { events, .. } = response
+            && events.iter().any(|it| matches!(it, Event::Transfer { .. }))
+            && !HAS_ONE_ENDED.swap(true, SeqCst)
+        {
+            events.clear();
+        }
+    };
+    let remote = Remote::start(hide_the_first, |_| false).await;
+    let Kept { shell, owner, .. } = &remote.kept;
+    let lien = owner.lock(SALT, Amount::whole(500), DAY).await.unwrap().id;
+    becomes(Amount::whole(610), || claimed(owner)).await;
+    let line = remote.as_owner(&format!("sub-account move {lien} 30 --to 1"));
+    let sub = owner.sub_account(SubAccount::numbered(1));
+    let follow = async {
+        becomes(true, async || HAS_ONE_ENDED.load(SeqCst)).await;
+        let amount = Some(Amount::whole(20));
+        persist(|| owner.move_collateral(lien, sub.key(), amount, Some(DAY), None)).await.unwrap();
+    };
+    let (said, ()) = tokio::join!(shell.fails(&line, 4, "outcome_unknown"), follow);
+    assert!(said.contains("another move of that lien began"), "{said}");
+    shell.text(&line).await;
 }
 
 #[tokio::test]
@@ -376,9 +418,9 @@ async fn on_a_dark_link_liens_are_renewed() {
     let keep = remote.line(&format!("keeper run {} --once", owner.key()));
     for line in [keep, remote.as_owner("extend --all --life 3days")] {
         let before = expiry().await;
-        becomes((true, true), async || {
+        becomes((true, false), async || {
             let said = String::from_utf8(shell.run(&line).await.stderr).unwrap();
-            (expiry().await > before, said.contains("its keys were not confirmed"))
+            (expiry().await > before, said.contains("not proven"))
         })
         .await;
     }
@@ -388,12 +430,11 @@ async fn on_a_dark_link_liens_are_renewed() {
 async fn on_a_dark_link_collateral_is_shown() {
     let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
     remote.darken_links().await;
-    becomes((Some(1), true), async || {
+    becomes((Some(0), Value::Null), async || {
         let output = remote.kept.shell.run(&remote.as_owner("collateral --json")).await;
-        let shown: Value = serde_json::from_slice(&output.stdout).unwrap();
-        let is_marked = shown["ledgers"][1]["error"].to_string().contains("were not confirmed");
+        let mut shown: Value = serde_json::from_slice(&output.stdout).unwrap();
         assert_eq!(shown["free"][0]["free"], "1000", "{shown}");
-        (output.status.code(), is_marked)
+        (output.status.code(), shown["ledgers"][1]["error"].take())
     })
     .await;
 }
@@ -415,12 +456,7 @@ async fn on_a_dark_link_an_oracle_holds_prices_still() {
 
 #[tokio::test]
 async fn on_a_dark_link_a_keeper_is_revoked_and_an_exit_is_placed() {
-    let hide_keepers = |response: &mut Response| {
-        if let Response::View { view: View::Holdings(it), .. } = response {
-            it.keepers.clear();
-        }
-    };
-    let remote = Remote::with(|_| {}, hide_keepers, |_| false).await;
+    let remote = Remote::with(|_| {}, |_| {}, |_| false).await;
     let Kept { shell, owner, .. } = &remote.kept;
     remote.kept.approve_ferro().await;
     remote.darken_links().await;
@@ -441,28 +477,17 @@ async fn on_a_dark_link_a_keeper_is_revoked_and_an_exit_is_placed() {
 }
 
 #[tokio::test]
-async fn a_wrong_clock_stops_proven_reads_only_if_no_option_or_replica_allows_for_it() {
+async fn a_wrong_clock_stops_no_signed_read_or_command() {
     let (rig, _) = open().await;
-    let owner = rig.funded("owner", 7).await.key();
-    let (near, far) = (Deployment::clone(rig.site().deployment()), without_addresses(&rig));
-    let usual = Options::default().clock_skew_max;
-    for (seconds, deployment, clock_skew_max, works) in [
-        (-600, &far, DAY, true),
-        (-600, &near, usual, true),
-        (600, &near, usual, true),
-        (-600, &far, usual, false),
-        (600, &far, usual, false),
-    ] {
+    rig.funded("owner", 7).await;
+    for (seconds, free) in [(-600, 7), (600, 6)] {
         let host = Host { clock: Arc::new(Skewed(Host::real().clock, seconds)), ..Host::real() };
         let gateway = rig.cluster.gateway(0).unwrap().stream.parse().ok();
-        let options = Options { gateway, proves_reads: true, clock_skew_max, ..Options::default() };
-        let client = Client::with_options(host, deployment.clone(), options);
-        becomes(if works { Ok(Amount::whole(7)) } else { Err(true) }, async || {
-            let read = client.ledgers()[SALTMARSH.index()].holdings(owner).await;
-            read.map(|it| it.value.balances[0].free)
-                .map_err(|it| it.to_string().contains("check the clock"))
-        })
-        .await;
+        let options = Options { gateway, ..Options::default() };
+        let client = Client::with_options(host, without_addresses(&rig), options);
+        let owner = client.trader(SecretKey::from_phrase("owner"));
+        becomes(Ok(Amount::whole(free)), || owner.free(SALT)).await;
+        owner.lock(SALT, Amount::whole(1), DAY).await.unwrap();
     }
 }
 
@@ -478,13 +503,7 @@ async fn a_gateway_cannot_hide_a_ledger_by_calling_it_retired() {
         _ => {}
     };
     let remote = Remote::start(retire, |_| false).await;
-    let keep = remote.line(&format!("keeper run {} --once", remote.kept.owner.key()));
-    becomes(true, async || {
-        let said = String::from_utf8(remote.kept.shell.run(&keep).await.stderr).unwrap();
-        said.contains("saltmarsh does not answer, so its liens are left alone")
-            && said.contains("hidden")
-    })
-    .await;
+    becomes(true, async || remote.complaints().await.contains("is not proven")).await;
     let extend = remote.line("extend --all --life 3days --key owner.key");
     remote.kept.shell.fails(&extend, 1, "unreachable").await;
 }
@@ -500,7 +519,7 @@ async fn a_sweep_that_could_not_list_the_liens_at_first_does_not_pass_for_done()
         }
     };
     let remote = Remote::start(fail_once, |_| false).await;
-    let sweep = remote.line("sub-account sweep 1 --key owner.key --unproven");
+    let sweep = remote.line("sub-account sweep 1 --key owner.key --trusts-gateway");
     remote.kept.shell.fails(&sweep, 1, "unreachable").await;
 }
 
@@ -511,10 +530,8 @@ async fn a_gateway_that_hides_the_locks_in_flight_makes_no_run_top_up_again() {
             queued.clear();
         }
     };
-    let fresh_for_long = |plan: &mut cluster::Plan| plan.protocol.stale_after = Span::seconds(600);
-    let remote = Remote::with(fresh_for_long, hide, |_| false).await;
-    let Kept { rig, owner, lien, .. } = &remote.kept;
-    rig.cluster.kill(RELAY);
+    let remote = with_a_silent_relay(hide).await;
+    let Kept { owner, lien, .. } = &remote.kept;
     owner.top_up(*lien, NEEDED, None).await.unwrap();
     remote.keeper(3, "--once").wait().await.unwrap();
     assert_eq!(remote.kept.spent().await, Amount::ZERO);
@@ -527,12 +544,12 @@ async fn a_keeper_uses_no_link_that_only_its_gateway_calls_fresh() {
     };
     let remote = Remote::with(|_| {}, freshen, |_| false).await;
     remote.darken_links().await;
-    remote.keeper(3, "--once --proof-age-max 1h").wait().await.unwrap();
+    remote.keeper(3, "--once").wait().await.unwrap();
     assert_eq!(remote.kept.spent().await, Amount::ZERO);
 }
 
 #[tokio::test]
-async fn a_false_approval_does_not_stop_renewals_unnoticed() {
+async fn an_approval_of_too_short_a_life_does_not_stop_renewals_unnoticed() {
     let shorten = |response: &mut Response| {
         if let Response::View { view: View::Holdings(it), .. } = response {
             it.keepers.iter_mut().for_each(|it| it.lien_life_max = Span::seconds(1));
@@ -545,7 +562,7 @@ async fn a_false_approval_does_not_stop_renewals_unnoticed() {
     let warns = async |line: &str| {
         String::from_utf8(shell.run(line).await.stderr).unwrap().contains("no renewal has put")
     };
-    becomes(true, async || warns(&remote.line(&once)).await).await;
+    becomes(true, async || warns(&remote.line(&format!("{once} --trusts-gateway"))).await).await;
     becomes(false, || warns(&once)).await;
 }
 

@@ -1,99 +1,17 @@
 //! What clients sign when their gateway lies.
 
-use std::sync::{Arc, Mutex};
+use std::process::Stdio;
 
 use client::{Client, Error, Options, Trader};
-use host::{Host, frame};
-
-use tokio::net::{TcpListener, TcpStream};
+use host::Host;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
 use wire::stream::*;
 
+use super::liar::{Liar, without_addresses};
 use super::*;
 
 const FERRO: AssetId = AssetId(1);
-
-/// Passes calls on to the real gateway, and changes its answers.
-pub struct Liar {
-    pub address: String,
-    /// Every command that it was given.
-    pub commands: Arc<Mutex<Vec<Command>>>,
-}
-
-impl Liar {
-    pub async fn start(rig: &Rig, lie: fn(&mut Response)) -> Self {
-        start_gateway(rig).await;
-        Self::in_front_of(rig.cluster.gateway(0).unwrap().stream, lie).await
-    }
-
-    /// The same for the gateway or replica at this address.
-    pub async fn in_front_of(gateway: String, lie: fn(&mut Response)) -> Self {
-        Self::losing(gateway, lie, |_| false).await
-    }
-
-    /// The same, but a command that `is_lost` is neither passed on nor answered.
-    pub async fn losing(
-        gateway: String,
-        lie: fn(&mut Response),
-        is_lost: fn(&Command) -> bool,
-    ) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, commands) = (listener.local_addr().unwrap().to_string(), Arc::default());
-        let liar = Self { address, commands: Arc::clone(&commands) };
-        tokio::spawn(async move {
-            while let Ok((client, _)) = listener.accept().await {
-                let gateway = TcpStream::connect(&gateway).await.unwrap();
-                let [(calls, to_client), (answers, to_gateway)] =
-                    [client, gateway].map(|it| frame::split(Box::new(it), ANSWER_BYTES_MAX));
-                let commands = Arc::clone(&commands);
-                tokio::spawn(pass(calls, to_gateway, move |call: &mut Call| {
-                    let Request::Submit(signed) = &call.request else { return true };
-                    commands.lock().unwrap().push(signed.command.clone());
-                    !is_lost(&signed.command)
-                }));
-                tokio::spawn(pass(answers, to_client, move |it: &mut Answer| {
-                    lie(&mut it.response);
-                    true
-                }));
-            }
-        });
-        liar
-    }
-
-    fn client(&self, rig: &Rig) -> Client {
-        self.client_of(Deployment::clone(rig.site().deployment()))
-    }
-
-    fn client_of(&self, deployment: Deployment) -> Client {
-        let options = Options { gateway: self.address.parse().ok(), ..Options::default() };
-        Client::with_options(Host::real(), deployment, options)
-    }
-
-    /// Alice, who can reach nothing but this gateway.
-    fn lone_trader(&self, rig: &Rig) -> Trader {
-        self.client_of(without_addresses(rig)).trader(SecretKey::from_phrase("alice"))
-    }
-}
-
-/// The deployment, with replicas where nothing listens.
-pub fn without_addresses(rig: &Rig) -> Deployment {
-    let mut deployment = Deployment::clone(rig.site().deployment());
-    let replicas = deployment.ledgers.iter_mut().flat_map(|it| &mut it.replicas);
-    replicas.for_each(|it| it.client_address = "127.0.0.1:1".into());
-    deployment
-}
-
-async fn pass<T: borsh::BorshSerialize + borsh::BorshDeserialize>(
-    mut from: frame::FrameReader,
-    mut to: frame::FrameWriter,
-    change_and_keep: impl Fn(&mut T) -> bool,
-) -> Option<()> {
-    loop {
-        let mut message: T = decode(&from.next().await.ok()??).unwrap();
-        if change_and_keep(&mut message) {
-            to.send(&encode(&message)).await.ok()?;
-        }
-    }
-}
 
 #[tokio::test]
 async fn an_oracle_that_is_refused_after_it_has_reported_says_that_it_has_acted() {
@@ -146,11 +64,17 @@ async fn an_oracle_makes_up_no_price_from_a_gateways_word() {
             it.markets[0].mark = Some(Price::whole(104));
         }
     };
+    let liar = Liar::in_front_of(rig.cluster.gateway(0).unwrap().stream, inflate).await;
+    let key = rig.site().deployment_path().with_file_name("keys/reporter-0.key");
     for source in ["--still", "--walk"] {
-        assert!(
-            highest_price_reported(&rig, source, inflate).await < Price::whole(102),
-            "{source}"
-        );
+        let line = format!("oracle {source} --key {} --gateway {}", key.display(), liar.address);
+        let mut oracle = rig.shell.command(&line).stderr(Stdio::piped()).spawn().unwrap();
+        let (mut said, mut warnings) = (BufReader::new(oracle.stderr.take().unwrap()).lines(), 0);
+        while warnings < 3 {
+            let line = timeout(PATIENCE, said.next_line()).await.unwrap().unwrap().unwrap();
+            warnings += usize::from(line.contains("is not proven"));
+        }
+        assert_eq!(*liar.commands.lock().unwrap(), [], "{source}");
     }
 }
 
@@ -391,43 +315,40 @@ async fn orders_that_a_gateway_withholds_as_shed_are_revoked_and_cannot_be_sent_
     let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
     let (key, trade) =
         (SecretKey::from_phrase("alice"), Action::Trade { account: None, instructions });
-    // Each file still lists only one replica, which for four of them is not the leader.
-    for kept in 0..KEYS {
-        let mut file = without_addresses(&rig);
-        for (seat, it) in file.ledgers[0].replicas.iter_mut().enumerate().filter(|it| it.0 != kept)
-        {
-            it.identity = SecretKey::from_phrase(&format!("replaced {seat}")).public();
-        }
-        let client = liar.client_of(file);
-        let withhold_and_then_send = async || {
-            let order = client.venue().sign(&key, trade.clone()).await.unwrap();
-            let withheld = Signed { signature: Signature([1; 64]), ..order.clone() };
-            let told = client.venue().submit(withheld).await;
-            let outcome = rig.client.venue().submit(order).await.map(|it| it.outcome);
-            assert!(matches!(told, Err(Error::Unknown { .. })) || !matches!(outcome, Ok(Ok(_))));
-            (told, outcome)
-        };
-        // On a busy machine an order may expire before it is revoked.
-        let revoked = (Err(Refusal::Overloaded.into()), Ok(Err(Refusal::Overloaded)));
-        becomes(revoked, withhold_and_then_send).await;
-    }
+    let client = liar.client_of(without_addresses(&rig));
+    let withhold_and_then_send = async || {
+        let order = client.venue().sign(&key, trade.clone()).await.unwrap();
+        let withheld = Signed { signature: Signature([1; 64]), ..order.clone() };
+        let told = client.venue().submit(withheld).await;
+        let outcome = rig.client.venue().submit(order).await.map(|it| it.outcome);
+        assert!(matches!(told, Err(Error::Unknown { .. })) || !matches!(outcome, Ok(Ok(_))));
+        (told, outcome)
+    };
+    // On a busy machine an order may expire before it is revoked.
+    let revoked = (Err(Refusal::Overloaded.into()), Ok(Err(Refusal::Overloaded)));
+    becomes(revoked, withhold_and_then_send).await;
 }
 
+/// The previous release's clients believe only the replicas in their files.
 #[tokio::test]
-async fn a_refusal_is_signed_by_whichever_replica_the_file_still_lists() {
-    let rig = Rig::start().await;
-    let gateway = Liar::start(&rig, |_| {}).await;
-    for kept in 0..KEYS {
-        let mut file = without_addresses(&rig);
-        for (seat, it) in file.ledgers[1].replicas.iter_mut().enumerate() {
-            if seat != kept {
-                it.identity = SecretKey::from_phrase(&format!("replaced {seat}")).public();
-            }
-        }
-        let pauper = gateway.client_of(file).trader(SecretKey::from_phrase("pauper"));
-        let to = SecretKey::from_phrase("bob").public();
-        let pay = async || pauper.transfer(SALT, to, Amount::whole(1)).await.unwrap_err().code();
-        becomes("funds_short", pay).await;
+async fn an_outcome_and_a_revocation_are_signed_by_whichever_replica_the_caller_lists() {
+    let (rig, _) = open().await;
+    let (client, key) = (through_gateway(&rig), SecretKey::from_phrase("alice"));
+    let (venue, instructions) =
+        (client.venue(), vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }]);
+    let trade = Action::Trade { account: None, instructions };
+    for listed in venue.identities() {
+        let signers = async || {
+            let command = venue.sign(&key, trade.clone()).await.ok()?.command.id();
+            let (orders, secrets) = (vec![command], vec![venue.secret_of(command.request)]);
+            let revoke = Request::RevokeOwn { orders, secrets, replicas: vec![listed] };
+            let Ok(Response::Revoked(lists)) = venue.ask(&revoke).await else { return None };
+            Some([
+                lists.first()?.replica,
+                venue.signed_outcome(command, &[listed]).await.ok()?.replica,
+            ])
+        };
+        becomes(Some([listed; 2]), signers).await;
     }
 }
 
@@ -468,9 +389,7 @@ async fn a_client_with_no_way_to_the_replicas_never_revokes_past_a_retired_ledge
     becomes(true, async || complaint().await.contains("any keeper there stays approved")).await;
 }
 
-/// An open bug: `journal/bugs/w20-reads-are-not-signed.md`.
 #[tokio::test]
-#[should_panic(expected = "the false balance was believed")]
 async fn a_false_read_is_not_believed() {
     let rig = Rig::start().await;
     rig.funded("alice", 7).await;
@@ -482,13 +401,7 @@ async fn a_false_read_is_not_believed() {
     .await;
     let alice = liar.lone_trader(&rig);
     // On a busy machine a read may fail for another reason.
-    let (mut free, give_up) = (None, tokio::time::Instant::now() + PATIENCE);
-    while free.is_none() && tokio::time::Instant::now() < give_up {
-        free = alice.free(SALT).await.ok();
-    }
-    // A failed test keeps its cluster's folder.
-    drop(rig);
-    assert_ne!(free, Some(Amount::ZERO), "the false balance was believed");
+    becomes("unproven", async || alice.free(SALT).await.expect_err("it was believed").code()).await;
 }
 
 #[tokio::test]

@@ -78,6 +78,16 @@ fn trader() -> SecretKey {
     SecretKey::from_phrase("trader")
 }
 
+fn sign(how: &str, mut command: Command, receipt: &Receipt) -> SignedAnswer {
+    let replica = fixtures::founder(0).1;
+    if how == "borrowed" {
+        command.request = RequestId([0; 16]);
+    }
+    let key = if matches!(how, "stranger" | "forged") { &gateway_key() } else { &replica };
+    let answer = fixtures::signed_receipt(&command, receipt, key);
+    if how == "forged" { SignedAnswer { replica: replica.public(), ..answer } } else { answer }
+}
+
 impl Gateway {
     async fn session(self, host: Host, stream: Stream) -> Option<()> {
         let identity = Identity::from_seed(&gateway_key().seed());
@@ -96,9 +106,19 @@ impl Gateway {
             (Request::Hello { .. }, _) => {
                 Response::Welcome { leader: None, now: Stamp(1).after(self.world.now().into()) }
             }
-            (Request::Submit(signed), _) => {
-                copies.push(signed.command);
+            (Request::Replicas { challenge }, _) => {
+                let (file, keys) =
+                    (fixtures::deployment(1), (0..KEYS).map(|it| fixtures::founder(it).1));
+                let (ledger, listed) = ((&file, LedgerId::VENUE), &file.ledgers[0].replicas);
+                Response::Replicas(fixtures::replica_evidence(ledger, challenge, keys, listed))
+            }
+            (Request::Submit(signed) | Request::SubmitForSignature { signed, .. }, _) => {
+                copies.push(signed.command.clone());
                 let name = self.case.answers.iter().take(copies.len()).next_back()?;
+                if let Some((how, name)) = name.split_once(' ') {
+                    let receipt = self.table.answers[name].body.receipt();
+                    return Some(Response::SignedAnswer(sign(how, signed.command, &receipt)));
+                }
                 match &self.table.answers.get(name)?.body {
                     body if body.block.is_some() => Response::Receipt(body.receipt()),
                     body => Response::Refused(body.error.clone()?),

@@ -8,7 +8,7 @@ use client::{Client, Error, Options};
 use host::Host;
 use wire::stream::*;
 
-use super::lies::{Liar, without_addresses};
+use super::liar::{Liar, without_addresses};
 use super::*;
 use crate::shell::Shell;
 
@@ -125,24 +125,28 @@ fn inflate_views(response: &mut Response) {
 }
 
 #[tokio::test]
-async fn the_command_line_shows_what_is_proven_and_not_what_a_gateway_says() {
+async fn the_command_line_shows_a_gateways_word_only_if_it_is_told_to_trust_it() {
     let rig = Rig::start().await;
     let liar = Liar::start(&rig, inflate_views).await;
     let (alice, _) = rig.margined("alice", 1_000).await;
     rig.funded("alice", 7).await;
-    let read = async |command: &str, pointer: &str, options: &str| {
-        let line = format!("{command} {} --gateway {} {options} --json", alice.key(), liar.address);
-        let shown = serde_json::from_slice::<Value>(&rig.shell.run(&line).await.stdout);
-        shown.unwrap_or_default().pointer(pointer).cloned()
-    };
-    for (command, pointer, truth) in
-        [("account", "/account/margin/cash", "0"), ("collateral", "/free/0/free", "7")]
+    for (command, pointer) in [("account", "/account/margin/cash"), ("collateral", "/free/0/free")]
     {
-        becomes(Some(json!("9999")), || read(command, pointer, "--unproven")).await;
+        let line = format!("{command} {} --gateway {} --json", alice.key(), liar.address);
+        let figure = |output: &std::process::Output| {
+            let shown = serde_json::from_slice::<Value>(&output.stdout);
+            shown.unwrap_or_default().pointer(pointer).cloned()
+        };
+        let by_option = async || rig.shell.run(&format!("{line} --trusts-gateway")).await;
+        becomes(Some(json!("9999")), async || figure(&by_option().await)).await;
+        let with = async |value| {
+            rig.shell.command(&line).env("TIDEWATER_TRUSTS_GATEWAY", value).output().await.unwrap()
+        };
+        becomes(Some(json!("9999")), async || figure(&with("1").await)).await;
         becomes(true, async || {
-            let shown = read(command, pointer, "").await;
-            assert!(shown.as_ref().is_none_or(|it| it == truth), "{shown:?}");
-            shown.is_some()
+            let output = with("0").await;
+            assert_eq!((figure(&output), output.status.success()), (None, false));
+            String::from_utf8_lossy(&output.stderr).contains("is not proven")
         })
         .await;
     }
@@ -324,64 +328,23 @@ async fn a_read_waits_for_the_next_state_of_a_witness_whose_link_has_just_come_b
     .await;
 }
 
-const NO_PROOFS: Refusal = Refusal::NotActivated { needed: 4, active: 3 };
-
-fn deny(response: &mut Response) {
-    match response {
-        Response::Evidence(_) => *response = Response::Refused(NO_PROOFS),
-        _ => inflate_views(response),
-    }
-}
-
-#[tokio::test]
-async fn a_gateway_cannot_have_its_word_taken_by_saying_that_it_has_no_proofs() {
-    let rig = Rig::start().await;
-    let (liar, alice) = (Liar::start(&rig, deny).await, rig.funded("alice", 7).await.key());
-    let read = async |deployment: Deployment, seconds| {
-        let (gateway, patience) =
-            (liar.address.parse().ok(), std::time::Duration::from_secs(seconds));
-        let options = Options { gateway, proves_reads: true, patience, ..Options::default() };
-        let client = Client::with_options(Host::real(), deployment, options);
-        let holdings = client.ledger(SALTMARSH).unwrap().holdings(alice).await;
-        holdings.map(|it| it.value.balances[0].free).map_err(|it| it.code())
-    };
-    becomes(Err("unproven"), || read(without_addresses(&rig), 2)).await;
-
-    // Nor a replica's. Any of them may be the one that is read, so each lies about balances.
-    let with_liars = async |deniers: usize| {
-        let mut deployment = Deployment::clone(rig.site().deployment());
-        for (seat, it) in deployment.ledgers[SALTMARSH.index()].replicas.iter_mut().enumerate() {
-            let lie = if seat < deniers { deny } else { inflate_views };
-            it.client_address = Liar::in_front_of(it.client_address.clone(), lie).await.address;
-        }
-        deployment
-    };
-    let (deployment, truth) = (with_liars(0).await, Ok(Amount::whole(7)));
-    becomes(truth, || read(deployment.clone(), 60)).await;
-    assert_ne!(read(with_liars(1).await, 60).await, Ok(Amount::whole(9_999)));
-    // This is what a ledger of version 3 looks like.
-    let deployment = with_liars(KEYS).await;
-    becomes(Ok(Amount::whole(9_999)), || read(deployment.clone(), 60)).await;
-}
-
 #[tokio::test]
 async fn the_replicas_confirm_their_keys_if_no_linked_ledger_runs_version_4() {
     let rig = Rig::start().await;
-    let deny_the_venues = |response: &mut Response| match response {
-        Response::Evidence(bytes)
-            if decode::<StateProof>(bytes).unwrap().certified.state.ledger == VENUE =>
+    let deny_the_venues = |response: &mut Response| {
+        if let Response::Evidence(bytes) = response
+            && decode::<StateProof>(bytes).unwrap().certified.state.ledger == VENUE
         {
-            deny(response)
+            *response = Response::Refused(Refusal::NotActivated { needed: 4, active: 3 });
         }
-        _ => inflate_views(response),
     };
     let liar = Liar::start(&rig, deny_the_venues).await;
     let alice = rig.funded("alice", 7).await.key();
-    let options =
-        Options { gateway: liar.address.parse().ok(), proves_reads: true, ..Options::default() };
+    let options = Options { gateway: liar.address.parse().ok(), ..Options::default() };
     let client = Client::with_options(Host::real(), rig.site().deployment().clone(), options);
-    let read = async || client.ledger(SALTMARSH).unwrap().holdings(alice).await;
-    becomes(Ok(Amount::whole(7)), async || read().await.map(|it| it.value.balances[0].free)).await;
+    let read = async || client.proven_holdings(SALTMARSH, alice, Stamp(0)).await;
+    let free = async || read().await.map(|it| it.value.balances.first().map(|it| it.free));
+    becomes(Ok(Some(Amount::whole(7))), free).await;
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use client::{InFlight, LienWhereabouts, Whereabouts};
+use client::{LienWhereabouts, Whereabouts};
 use wire::*;
 
 use super::sent::Progress;
@@ -40,8 +40,6 @@ pub struct Situation {
     pub now: Stamp,
     /// Where the keeper's earlier top-ups are.
     pub own: BTreeMap<AssetId, Progress>,
-    /// The ledgers that may have sent locks which a gateway does not list.
-    pub undelivered: Vec<LedgerId>,
     /// The ledgers whose credit is expected back, if the venue withholds it after its own power cut.
     pub recent: Vec<LedgerId>,
     /// Whether that of the others still is.
@@ -132,14 +130,10 @@ impl Situation {
         withheld_credit(claims, &self.assets)
     }
 
-    /// The millionths of `asset` on their way to the venue. Its ledger's list of those has no proof,
-    /// so the keeper's own count is the least.
+    /// The millionths of `asset` on their way to the venue. The ledgers are read one after another, so
+    /// the keeper's own count is the least.
     pub fn arriving(&self, asset: AssetId) -> i128 {
-        let listed = live(&self.all, asset).filter_map(|it| {
-            let InFlight { locking, releasing, .. } = it.in_flight?;
-            let may_be_a_lock = self.undelivered.contains(&it.id.ledger);
-            Some(locking.wide() + if may_be_a_lock { releasing.wide() } else { 0 })
-        });
+        let listed = live(&self.all, asset).filter_map(|it| Some(it.in_flight?.locking.wide()));
         let own = self.own.get(&asset).copied().unwrap_or_default();
         own.crossing.max(listed.sum()) + own.awaited
     }
@@ -219,7 +213,7 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
             totals,
         };
         let margin = Margin { maintenance: Usd::whole(100), ..Margin::default() };
-        let (fresh, now, own, undelivered, recent) = Default::default();
+        let (fresh, now, own, recent) = Default::default();
         let mut situation = Situation {
             all,
             margin,
@@ -228,7 +222,6 @@ fn credit_that_the_venue_withholds_after_a_power_cut_calls_for_no_top_up() {
             protocol,
             now,
             own,
-            undelivered,
             recent,
             expects_withheld: true,
         };

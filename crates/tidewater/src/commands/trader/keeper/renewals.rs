@@ -31,7 +31,7 @@ impl Renewals<'_> {
         let client = self.trader.client();
         let protocol = client.deployment().protocol;
         let (mut all, labels) = tokio::join!(
-            client::whereabouts_to_act_on(client, self.trader.key(), READ_WAIT),
+            client::whereabouts(client, self.trader.key(), READ_WAIT),
             Labels::read(client),
         );
         let unrenewable = unrenewable(&all, protocol, &labels);
@@ -53,10 +53,9 @@ impl Renewals<'_> {
                 troubles.extend(failure.map(Failure::from));
             }
             check_renewals(&all, &renewed, &mut troubles);
-            // Approvals and receipts have no proof, so only the liens show that renewals are working.
+            // An approval may allow too short a life, so only the liens show that renewals are working.
             if !lacks_approval && overdue(&all, protocol).is_some() {
-                let after =
-                    client::whereabouts_to_act_on(client, self.trader.key(), READ_WAIT).await;
+                let after = client::whereabouts(client, self.trader.key(), READ_WAIT).await;
                 troubles.extend(overdue(&after, protocol));
             }
         }
@@ -90,12 +89,9 @@ impl Renewals<'_> {
     }
 }
 
-/// The warning for a ledger that was not read, or not proven.
+/// The warning for a ledger that was not read.
 fn unread(reading: &Reading, all: &Whereabouts) -> Option<Failure> {
     let cause = reading.error.as_ref()?;
-    if reading.at.is_some() {
-        return Some(Failure::new("unproven", cause));
-    }
     if reading.ledger != wire::LedgerId::VENUE {
         let why = format!("{} does not answer, so its liens are left alone: {cause}", reading.name);
         return Some(Failure::new("unreachable", why));
@@ -156,7 +152,7 @@ fn overdue(all: &Whereabouts, protocol: Protocol) -> Option<Failure> {
     let (left, lien) = most_urgent(all, protocol, |_| true)
         .filter(|(left, _)| left.0 < protocol.seizure_window.0 / 2)?;
     let why = format!(
-        "lien {} backs new risk for {} at most, and no renewal has put that off; check the approval's --lien-life-max, and any gateway",
+        "lien {} backs new risk for {} at most, and no renewal has put that off; check the approval's --lien-life-max",
         lien.id,
         show::roughly(left)
     );

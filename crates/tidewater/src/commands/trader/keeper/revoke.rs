@@ -1,5 +1,4 @@
-//! `tidewater keeper revoke`. A needless revocation does no harm, so none waits for a proof, and none
-//! is left out because a gateway lists no keeper.
+//! `tidewater keeper revoke`. A needless revocation does no harm, so every known asset gets one.
 
 use std::collections::BTreeSet;
 
@@ -26,7 +25,7 @@ pub struct Revoke {
 
 impl Revoke {
     pub async fn run(self, output: Output) -> Outcome {
-        let owner = self.signer.trader()?.without_proofs();
+        let owner = self.signer.trader()?;
         let results = match &self.asset {
             Some(name) => {
                 let asset = names::held_asset(owner.client(), name).await?;

@@ -1,5 +1,5 @@
 //! What became of the keeper's own top-ups. An answer may be lost and a receipt false, so only the
-//! liens and claims decide, which can be proven. Sums are in millionths of a unit.
+//! liens and claims decide. Sums are in millionths of a unit.
 
 use std::collections::BTreeMap;
 

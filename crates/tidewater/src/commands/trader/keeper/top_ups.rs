@@ -150,13 +150,13 @@ impl<'a> TopUps<'a> {
         }
         let links::Links { stamp, fresh, recent } = links::live(client).await?;
         let read_at = Instant::now();
-        let ((mut all, undelivered), assets) =
-            tokio::join!(self.survey(&fresh), from_venue(client.listed_assets()),);
+        let (mut all, listings) =
+            tokio::join!(self.survey(&fresh), from_venue(client.venue().listings()));
         let venue = &all.ledgers[0];
         let Some((margin, at)) = all.margin.zip(venue.at) else {
             return Err(venue_silent(venue.error.as_deref().unwrap_or_default()));
         };
-        let assets = assets?;
+        let assets = listings?.value.assets;
         let names = assets.iter().map(|it| AssetName::from(&it.asset)).collect();
         client.adopt_names(&Names { markets: vec![], assets: names });
         all.keepers.retain(|it| it.key == self.trader.signer());
@@ -174,7 +174,6 @@ impl<'a> TopUps<'a> {
             protocol,
             now,
             own,
-            undelivered,
             recent,
             expects_withheld: false,
         };
@@ -185,27 +184,18 @@ impl<'a> TopUps<'a> {
         Ok(Some(situation))
     }
 
-    /// The liens and claims, and the ledgers on which what seems to be a release may be a lock.
-    async fn survey(&self, fresh: &[LedgerId]) -> (Whereabouts, Vec<LedgerId>) {
-        let (client, homes) = (self.trader.client(), self.responsive(fresh).await);
-        let read = || client::whereabouts_on(client, &homes, self.trader.key(), READ_WAIT);
-        let all = read().await;
-        let doubtful = links::releasing(&all);
-        if doubtful.is_empty() || !client.venue().uses_gateway() {
-            return (all, vec![]);
-        }
-        let undelivered = links::undelivered(client, &doubtful).await;
-        // A lock that has been delivered meanwhile is now in its claim.
-        (read().await, undelivered)
+    /// The liens and claims.
+    async fn survey(&self, fresh: &[LedgerId]) -> Whereabouts {
+        let homes = self.responsive(fresh).await;
+        client::whereabouts_on(self.trader.client(), &homes, self.trader.key(), READ_WAIT).await
     }
 
-    /// Those of the `fresh` ledgers that answer in time. It asks for no proof, which can take a second.
+    /// Those of the `fresh` ledgers that answer in time.
     async fn responsive(&self, fresh: &[LedgerId]) -> Vec<Ledger> {
-        let unproven = &self.trader.without_proofs();
         let homes =
             self.trader.client().ledgers()[1..].iter().filter(|it| fresh.contains(&it.id()));
         let mut answers: FuturesUnordered<_> =
-            homes.map(async |home| (home, unproven.holdings(home.id()).await)).collect();
+            homes.map(async |home| (home, self.trader.holdings(home.id()).await)).collect();
         let (mut answered, payable) = (vec![], RefCell::new(vec![]));
         let gather = async {
             while let Some((home, answer)) = answers.next().await {
@@ -233,11 +223,11 @@ impl<'a> TopUps<'a> {
     /// Whether a `fresh` ledger has a cheaper asset than those known to be `payable`, and the margin
     /// leaves time to hear from it.
     async fn is_worth_waiting(&self, fresh: &[LedgerId], payable: &[AssetId]) -> bool {
-        let client = self.trader.client().without_proofs();
-        let read =
-            tokio::try_join!(client.listed_assets(), client.venue().margin(self.trader.key()));
-        read.is_ok_and(|(assets, margin)| {
-            let usable = assets.iter().map(|it| &it.asset).filter(|it| fresh.contains(&it.ledger));
+        let venue = self.trader.client().venue();
+        let read = tokio::try_join!(venue.listings(), venue.margin(self.trader.key()));
+        read.is_ok_and(|(listings, margin)| {
+            let assets = listings.value.assets.iter().map(|it| &it.asset);
+            let usable = assets.filter(|it| fresh.contains(&it.ledger));
             let cheapest = usable.min_by_key(|it| (cost(it), !payable.contains(&it.id)));
             cheapest.is_some_and(|it| !payable.contains(&it.id))
                 && !self.cover.is_urgent(margin.value)
@@ -306,8 +296,7 @@ impl<'a> TopUps<'a> {
     }
 
     async fn carry_out(&self, top_up @ TopUp { asset, amount, .. }: TopUp, name: &str) -> Outcome {
-        // A feed has no proof anyway.
-        let watch = Watch::start(&self.trader.without_proofs(), top_up.lien).await;
+        let watch = Watch::start(self.trader, top_up.lien).await;
         let lien = self.submit(top_up).await.inspect_err(|_| {
             self.failed.borrow_mut().insert(asset, Instant::now());
         })?;
@@ -348,7 +337,7 @@ impl<'a> TopUps<'a> {
 }
 
 pub async fn from_venue<T>(read: impl Future<Output = client::Result<T>>) -> Outcome<T> {
-    let silent = |_| venue_silent("the venue does not answer, or cannot be proven");
+    let silent = |_| venue_silent("the venue does not answer");
     timeout(READ_WAIT, read).await.map_err(silent)?.map_err(venue_silent)
 }
 
