@@ -6,11 +6,7 @@ Found by the project's own list of known issues.
 
 **Cause.** Only answers that invite a second command were [checked](j22-lying-gateway-in-rust.md).
 
-**Fix.** The command line, the keeper and any Rust client with `proves_reads` now get a replica's signed receipt for a success too, except for price reports. Without one the outcome is unknown.
+**Fix.** At first the command line asked for each success's signed outcome, at a round trip and a signature each, which was too dear for orders.
+Now the leader [signs one root over each block's receipts](../signed-answers.md), and every client checks it by default.
 
-**Cost.** A round trip, a linearizable read and a signature for each command. With a file that lists no running replica, or through a gateway of 0.2.0, a client that cannot reach the replicas needs `--unproven`.
-
-**Still open.** By default the three libraries and the page believe a success. Today's only signature on a result covers one command, so checking every order would double a maker's round trips and have the replicas sign 40,000 more answers a second.
-Certified state holds no orders or receipts. Checking at that rate needs one signature for a block's receipts, which is a new format. Checking only payments and approvals in the libraries would fit today's formats, and has not been tried.
-
-**Test.** `the_command_line_does_not_take_a_gateways_word_that_a_payment_ran`. `a_false_success_is_not_believed_by_default` is expected to fail.
+**Test.** `a_false_success_is_not_believed_by_default` and `no_result_is_believed_but_a_replicas_receipt_for_that_very_command`.

@@ -4,15 +4,10 @@
 
 **How it showed:** In a test, a gateway hid a balance, and its client reported none.
 
-**Cause:** Only [the outcomes of commands](j22-lying-gateway-in-rust.md) and proofs are signed. Reads and feeds are not, and neither is the history, which the gateway keeps itself.
+**Cause:** Only [the outcomes of commands](j22-lying-gateway-in-rust.md) and proofs were signed.
 
-**Fix:** None. A Rust client that reads from the replicas needs no gateway, and nothing that a gateway says changes what is signed or what a ledger does.
+**Fix:** A replica [signs each read](../signed-answers.md) with its query, its consistency and the reader's nonce.
 
-**Cost:** None.
+**Test:** `a_false_read_is_not_believed` and `no_read_is_believed_but_a_replicas_answer_to_that_very_question`.
 
-**What failed on the way:** No fix was tried. A client with no way to the replicas can tell a false read only by a replica's signature on it. That is a new protocol for every query and feed, in
-both clients, and a signature for each answer. It would still not cover the history, which no replica holds.
-
-**Test:** `a_false_read_is_not_believed` is expected to fail.
-
-**Still open:** All of it. A program should resend a command's signed bytes, and not sign it again because a read does not show it.
+**Still open:** Feeds and the history are the gateway's word.

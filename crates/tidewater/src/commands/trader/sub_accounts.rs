@@ -136,8 +136,6 @@ impl List {
         for found in join_all(answering.map(|it| find(it.ledger))).await {
             match found {
                 Ok(found) => keys.extend(found),
-                // The venue does not know this query before version 4.
-                Err(client::Error::Refused(Refusal::WrongLedger)) => {}
                 Err(error) => failures.push(Failure::from(error)),
             }
         }

@@ -36,6 +36,10 @@ pub fn cases() -> impl Iterator<Item = Value> {
     })
 }
 
+fn identity(ledger: LedgerId, seat: usize) -> SecretKey {
+    fixtures::key("identity", ledger, seat)
+}
+
 pub fn gateway_key() -> SecretKey {
     SecretKey::from_phrase("gateway")
 }
@@ -133,6 +137,41 @@ impl Balancer {
                     self.greet(gateway, ledger).await
                 }
                 Request::Submit(signed) => self.run(gateway, &signed.command)?,
+                Request::SubmitForSignature { signed, .. } => {
+                    match self.run(gateway, &signed.command)? {
+                        Response::Receipt(it) => Response::SignedAnswer(fixtures::signed_receipt(
+                            &signed.command,
+                            &it,
+                            &identity(ledger, 0),
+                        )),
+                        other => other,
+                    }
+                }
+                Request::Read(asked) => {
+                    match self.read(gateway, ledger, asked.parse().unwrap()).await? {
+                        Response::View { at, view } => {
+                            let origin = (fixtures::deployment(1).id, ledger);
+                            Response::SignedAnswer(asked.answer(
+                                origin,
+                                at,
+                                Ok(view),
+                                &identity(ledger, 0),
+                            ))
+                        }
+                        other => other,
+                    }
+                }
+                Request::Replicas { challenge } => {
+                    let (file, keys) =
+                        (fixtures::deployment(1), (0..KEYS).map(|it| identity(ledger, it)));
+                    let listed = &file.ledgers[ledger.index()].replicas;
+                    Response::Replicas(fixtures::replica_evidence(
+                        (&file, ledger),
+                        challenge,
+                        keys,
+                        listed,
+                    ))
+                }
                 Request::Outcome { command, .. } => self.sign_outcome(command),
                 Request::Query { query, .. } => self.read(gateway, ledger, query).await?,
                 Request::Subscribe { .. } | Request::Resume { .. } => {
@@ -184,7 +223,7 @@ impl Balancer {
     }
 
     fn sign_outcome(&self, command: CommandId) -> Response {
-        let replica = fixtures::key("identity", LedgerId::VENUE, 0);
+        let replica = identity(LedgerId::VENUE, 0);
         let subject = (fixtures::deployment(1).id, LedgerId::VENUE, command);
         let receipt = self.receipts.lock().unwrap().get(&command.request).cloned();
         Response::Outcome(SignedOutcome::new(&subject, self.now(), receipt.as_ref(), &replica))

@@ -64,7 +64,7 @@ async fn take(client: &Client, step: &Value, uses_set: bool) -> Value {
     }
 }
 
-async fn run_in_rust(case: &Value, uses_set: bool) -> Option<String> {
+async fn run_in_rust(case: &Value, uses_set: bool, trusts_gateway: bool) -> Option<String> {
     let (world, address) = (World::new(1), "gateway:1");
     let (server, host) = (world.machine(address).start(), world.machine("client").start());
     let balancer = Balancer::new(case, host.clock.clone());
@@ -76,7 +76,7 @@ async fn run_in_rust(case: &Value, uses_set: bool) -> Option<String> {
     });
     let options = Options {
         gateway: Some(format!("{}@{address}", gateway_key().public()).parse().unwrap()),
-        trusts_gateway: true,
+        trusts_gateway,
         patience: if case["patience"] == 0 { Balancer::LEAST_PATIENCE } else { PATIENCE },
         ..Options::default()
     };
@@ -93,9 +93,11 @@ async fn run_in_rust(case: &Value, uses_set: bool) -> Option<String> {
 async fn the_rust_client_passes_every_failover_case() {
     let mut wrong = vec![];
     for case in cases() {
-        wrong.extend(run_in_rust(&case, false).await);
+        for trusts_gateway in [true, false] {
+            wrong.extend(run_in_rust(&case, false, trusts_gateway).await);
+        }
         if case["steps"][0].get("feed").is_some() {
-            wrong.extend(run_in_rust(&case, true).await);
+            wrong.extend(run_in_rust(&case, true, false).await);
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
@@ -132,9 +134,7 @@ async fn run_in_a_shell(case: &Value) -> Option<String> {
     let mut steps = vec![];
     for step in case["steps"].as_array().unwrap() {
         let line = line_for(step).unwrap();
-        let line = format!(
-            "{line} --trusts-gateway --json --deployment deployment.toml --gateway {address}"
-        );
+        let line = format!("{line} --json --deployment deployment.toml --gateway {address}");
         let output = shell.run(&line).await;
         balancer.stay();
         let printed = if output.status.success() { output.stdout } else { output.stderr };
@@ -155,11 +155,14 @@ async fn the_command_line_passes_every_failover_case_that_it_can_express() {
     let fits = |case: &Value| {
         let needs_a_false_clock =
             case.get("patience").is_some() || case["gateways"][0]["reads"] == "stalled";
+        // A process ends with its one signed receipt, so it has no later call to take elsewhere.
+        let needs_a_later_call = case["gateways"][0]["commands"][0] == "deadline_passed";
         !needs_a_false_clock
+            && !needs_a_later_call
             && case["steps"].as_array().unwrap().iter().all(|it| line_for(it).is_some())
     };
     let cases = Vec::from_iter(cases().filter(fits));
-    assert!(cases.len() >= 4);
+    assert!(cases.len() >= 3);
     let wrong =
         Vec::from_iter(join_all(cases.iter().map(run_in_a_shell)).await.into_iter().flatten());
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
