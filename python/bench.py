@@ -1,5 +1,6 @@
 """Times the Python client against a cluster that `tidewater up` started, and checks its answers.
 
+export TIDEWATER_DEPLOYMENT=tidewater-data/deployment.toml
 python python/bench.py http://127.0.0.1:8080 tidewater-data/keys/issuer-SALT.key
 """
 
@@ -12,7 +13,9 @@ from contextlib import aclosing
 from tidewater import AsyncClient, SecretKey, Update, orders
 
 
-async def measure(name: str, calls: int, at_once: int, call: Callable[[], Awaitable[None]]) -> None:
+async def measure(
+    name: str, calls: int, at_once: int, call: Callable[[], Awaitable[object]]
+) -> None:
     times: list[float] = []
 
     async def caller() -> None:
@@ -54,6 +57,7 @@ async def main(gateway: str, issuer_file: str) -> None:
         async def lock_until_credit() -> None:
             assert (await client.wait_for_credit(await client.lock("SALT", 1, "2h"))).amount == 1
 
+        await measure("collateral", 200, 1, client.collateral)
         await measure("account with no orders", 1_000, 1, lambda: read_account(0))
         await measure("one order", 1_000, 1, lambda: place(1))
         await measure("one order, 64 at once", 3_200, 64, lambda: place(1))

@@ -7,13 +7,13 @@ import threading
 import time
 from contextlib import suppress
 
+import ccxt
 import pytest
 import trustme
 
 from stand_in import (
     ACCOUNT,
     BOB,
-    FILE,
     ID,
     KEY,
     after,
@@ -34,6 +34,7 @@ from tidewater import (
     orders,
     transport,
 )
+from tidewater.ccxt import Tidewater
 from tidewater.models import Gap
 
 
@@ -42,17 +43,14 @@ def test_with_the_file_false_listings_change_nothing_that_is_signed(gateway, fil
         client.transfer("salt", BOB, 7)
         with pytest.raises(FalseAnswer, match="lists GOLD as asset 0"):
             client.payout("SALT", 7)
-        with pytest.raises(Refused, match="has no market 5; it has BTC"):
-            client.order(orders.place(5, "buy", 1))
     assert [(it["deployment"], it["action"]["asset"]) for it in gateway.commands] == [(ID, 0)]
 
 
-def test_a_later_listing_counts_once_it_is_in_the_file(gateway, file):
+def test_a_later_listing_needs_no_refreshed_file(gateway, file):
     gateway.answers["/v1/ledgers/1/supply"] = {"value": [{"asset": asset(2, "LEAD")}]}
+    listed = {"asset": asset(2, "LEAD"), "price": None, "fresh": False}
+    gateway.answers["/v1/listings"]["value"]["assets"] = [listed]
     with Client(gateway.url, KEY, deployment=str(file)) as client:
-        with pytest.raises(Refused, match="operator refresh"):
-            client.transfer("LEAD", BOB, 7)
-        file.write_text(FILE + '[[later.asset]]\nid = 2\nname = "LEAD"\nledger = 1\n')
         client.transfer("LEAD", BOB, 7)
     assert [it["action"]["asset"] for it in gateway.commands] == [2]
 
@@ -67,6 +65,7 @@ def test_with_the_venue_down_a_later_asset_is_found_on_its_own_ledger(gateway):
 
 def test_a_clock_that_is_far_ahead_gets_nothing_signed(gateway, file):
     gateway.answers["/v1/ledgers/1/clock"] = clock(30 * 86_400)
+    gateway.answers["/v1/ledgers/1/versions"] = {"value": {}}
     for deployment in (file, ID):
         with Client(gateway.url, KEY, deployment=deployment) as client, pytest.raises(FalseAnswer):
             client.transfer("SALT", BOB, 7)
@@ -232,38 +231,42 @@ def refused(code, **fields):
     return 409, {}, json.dumps({"error": {"code": code}, "retry": "no", **fields}).encode()
 
 
-def test_a_payment_counts_as_refused_only_if_a_second_gateway_agrees(start_gateway):
-    liar, second = start_gateway(), start_gateway()
-    liar.answers["/v1/commands"] = refused("funds_short", block=7)
-
-    def transfer():
-        with Client([liar.url, second.url], KEY, deadline="60s") as client:
-            client.transfer("SALT", BOB, 7)
-
-    transfer()
-    assert len(liar.commands) == 1 and second.commands == liar.commands
-    for unsure in ((503, {}, b""), refused("other_site")):
-        second.answers["/v1/commands"] = unsure
-        with pytest.raises(OutcomeUnknown, match="no other gateway confirms"):
-            transfer()
-    second.answers["/v1/commands"] = liar.answers["/v1/commands"]
-    with pytest.raises(Refused, match="funds_short"):
-        transfer()
-
-
-def test_a_lone_gateways_false_refusal_is_not_believed(start_gateway):
+def test_a_false_refusal_is_believed_only_on_trust(start_gateway, file):
     authority, tls = trustme.CA(), ssl.create_default_context()
     serving = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     authority.configure_trust(tls)
     authority.issue_cert("127.0.0.1").configure_cert(serving)
-    liar = start_gateway(serving)
-    liar.answers["/v1/commands"] = refused("funds_short", block=7)
-    for options in ({}, {"deployment": ID}):
-        client = Client(liar.url, KEY, tls=tls, **options)
-        with client, pytest.raises(OutcomeUnknown, match=r"funds_short.*`deployment` file"):
-            client.transfer("SALT", BOB, 7)
-    with Client(liar.url, KEY, tls=tls, trusts_gateway=True) as client, pytest.raises(Refused):
+    liars = [start_gateway(serving), start_gateway()]
+    for it in liars:
+        it.answers["/v1/commands"] = it.answers["/v1/ledgers/1/outcome"] = refused("funds_short")
+    urls = [it.url for it in liars]
+    client = Client(urls, KEY, tls=tls, deployment=file)
+    with client, pytest.raises(OutcomeUnknown, match="funds_short"):
         client.transfer("SALT", BOB, 7)
+    with Client(urls, KEY, tls=tls, trusts_gateway=True) as client, pytest.raises(Refused):
+        client.transfer("SALT", BOB, 7)
+
+
+def test_a_client_needs_the_deployment_or_a_choice_to_trust(gateway, file, monkeypatch):
+    def asset_signed(**options):
+        with Client(gateway.url, KEY, **options) as client:
+            client.transfer("SALT", BOB, 7)
+        return gateway.commands.pop()["action"]["asset"]
+
+    by_file, by_gateway = 0, 1
+    assert asset_signed() == by_gateway
+    with pytest.raises(ValueError, match="TIDEWATER_DEPLOYMENT"):
+        Client(gateway.url, KEY, trusts_gateway=False)
+    for not_chosen in ("", "0"):
+        monkeypatch.setenv("TIDEWATER_TRUSTS_GATEWAY", not_chosen)
+        for key, options in ((KEY, {}), (None, {}), (KEY, {"deployment": ID})):
+            with pytest.raises(ValueError, match="TIDEWATER_DEPLOYMENT.*TIDEWATER_TRUSTS_GATEWAY"):
+                Client(gateway.url, key, **options)
+    with pytest.raises(ccxt.BadRequest, match="TIDEWATER_DEPLOYMENT"):
+        Tidewater({"urls": {"api": gateway.url}}).load_markets()
+    assert asset_signed(trusts_gateway=True) == by_gateway
+    monkeypatch.setenv("TIDEWATER_DEPLOYMENT", str(file))
+    assert asset_signed() == by_file
 
 
 @pytest.mark.parametrize("code", ["history_damaged", "unknown_ledger"])
@@ -278,18 +281,13 @@ def test_a_fault_in_one_gateways_own_files_sends_the_client_to_the_next(start_ga
             client.statement()
 
 
-def test_a_ledger_that_the_file_lacks_is_not_signed_for_nor_its_refusal_believed(gateway, file):
+def test_a_refusal_on_a_ledger_that_the_venue_does_not_name_is_not_believed(gateway, file):
+    gateway.answers["/v1/ledgers/0/ledger"] = {"value": {"added": []}}
     gateway.answers["/v1/ledgers/2/clock"] = clock(0)
-    gateway.answers["/v1/ledgers/2/outcome"] = refused("funds_short")
-    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
-    with Client(gateway.url, KEY) as without_file:
-        signed = without_file.sign(2, {"type": "top_up", "lien": "2-1", "amount": "1"})
-    with Client(gateway.url, KEY, deployment=file) as client:
-        with pytest.raises(Refused, match="has no ledger 2.*operator refresh"):
-            client.top_up("2-1", 1)
-        assert gateway.commands == []
-        with pytest.raises(OutcomeUnknown):
-            client.resend(signed)
+    gateway.answers["/v1/commands"] = {"error": {"code": "funds_short"}, "block": 7}
+    client = Client(gateway.url, KEY, deployment=file, patience=0)
+    with client, pytest.raises(OutcomeUnknown, match="the venue has no ledger 2"):
+        client.top_up("2-1", 1)
 
 
 @pytest.mark.parametrize(
@@ -321,26 +319,22 @@ def test_an_answer_that_does_not_fit_its_command_settles_nothing(gateway, done):
             call(client)
 
 
-def test_a_lone_local_gateways_false_refusal_is_not_believed(gateway):
-    gateway.answers["/v1/commands"] = refused("funds_short", block=7)
-    with Client(gateway.url, KEY) as client, pytest.raises(OutcomeUnknown):
-        client.transfer("SALT", BOB, 7)
-
-
-def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway):
+def test_a_market_order_that_is_said_to_rest_is_not_believed(start_gateway, file):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(liar)
+    liar.answers["/v1/commands"] = 200, {}, json.dumps(liar.answers["/v1/commands"]).encode()
     filled = {"type": "placed", "order": 7, "filled": "1"}
     honest.answers["/v1/commands"] = {"done": {"results": [filled]}}
-    with Client([liar.url, honest.url], KEY) as client:
+    with Client([liar.url, honest.url], KEY, deployment=file) as client:
         assert client.order(orders.place(0, "buy", 1)).filled == 1
 
 
-def test_a_false_refusal_of_an_order_is_not_believed(start_gateway):
+def test_a_false_refusal_of_an_order_is_not_believed(start_gateway, file):
     liar, honest = start_gateway(), start_gateway()
     with_a_market(honest)
     liar.answers["/v1/commands"] = refused("deadline_passed", block=7)
-    with Client([liar.url, honest.url], KEY) as client, suppress(Refused):
+    liar.answers["/v1/ledgers/0/outcome"] = 503, {}, b""
+    with Client([liar.url, honest.url], KEY, deployment=file) as client, suppress(Refused):
         client.order(orders.place(0, "buy", 1, 1))
     assert honest.commands == liar.commands
 

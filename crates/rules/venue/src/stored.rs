@@ -25,11 +25,12 @@ impl BorshSerialize for Venue {
         } = self;
         (VERSION_MARKER, Version::V6).serialize(writer)?;
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
+        shared.links.overtimes.serialize(writer)?;
         shared.keeps_lapsed_on.serialize(writer)?;
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
-        traders.queues.has_late_stops.serialize(writer)
+        traders.queues.first_round_ended.serialize(writer)
     }
 }
 
@@ -42,6 +43,7 @@ impl BorshDeserialize for Venue {
         let (events, scratch) = Default::default();
         let mut venue =
             Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
+        venue.shared.links.overtimes = BorshDeserialize::deserialize_reader(reader)?;
         venue.shared.keeps_lapsed_on = BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
             BorshDeserialize::deserialize_reader(reader)?;
@@ -49,7 +51,7 @@ impl BorshDeserialize for Venue {
             BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
-        venue.traders.queues.has_late_stops = bool::deserialize_reader(reader)?;
+        venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
         Ok(venue)
     }
 }

@@ -78,10 +78,15 @@ _INHERITED = (
 )
 
 
+def _camel_case(name: str) -> str:
+    first, *rest = name.split("_")
+    return first + "".join("OHLCV" if it == "ohlcv" else it.title() for it in rest)
+
+
 def description(usual: Json) -> Json:
     """CCXT's `usual` description of an exchange, as it is for this one."""
-    written = {name.replace("_", "") for name in CALLS}
-    has = {name: name.lower() in written or name in _INHERITED for name in usual["has"]}
+    offered = [*map(_camel_case, CALLS), *_INHERITED]
+    has = dict.fromkeys(usual["has"], False) | dict.fromkeys(offered, True)
     return {
         **usual,
         "id": "tidewater",
@@ -218,7 +223,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         return {
             **structures.info(listed),
             **self._now(symbol),
-            "markPrice": structures.number(listed.mark),
+            "markPrice": structures.number(structures.live_mark(listed)),
             "fundingRate": structures.rate_for(listed.funding_rate, interval),
             "fundingTimestamp": listings.next_settlement and listings.next_settlement // 1_000,
             "interval": f"{interval / timedelta(hours=1):g}h",
@@ -281,7 +286,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         """It goes by the name, since a restore can change the id that was loaded."""
         self.load_markets()
         name = self.market(symbol)["base"]
-        with suppress(Refused):  # It has gone, or the deployment file lacks it.
+        with suppress(Refused):  # A restore has undone its listing.
             return self.client.market(name).id
         self.load_markets(reload=True)
         return named_id(int(self.market(symbol)["id"]), name)
@@ -295,7 +300,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         is_current = loaded is not None
         try:
             is_current = is_current and self.client.market(loaded["base"]).id == market
-        except Refused:  # It has gone, or the deployment file lacks it.
+        except Refused:  # A restore has undone its listing.
             listed = {it.market.id: it.market.name for it in self.client.listings().markets}
             is_current = listed.get(market) == loaded["base"]
         self.load_markets(reload=not is_current)
