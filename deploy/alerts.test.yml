@@ -180,6 +180,22 @@ tests:
           - { labels: '{alertname="TidewaterVenuePaused"}', value: 1 }
           - { labels: '{alertname="TidewaterOutflowExhausted"}', value: 1 }
 
+  - name: a restored ledger is critical until it is reopened, whatever a replica that lags says
+    interval: 5s
+    input_series:
+      - series: tidewater_closed{ledger="saltmarsh", instance="a"}
+        values: 0 1x12 0x12
+      - series: tidewater_closed{ledger="saltmarsh", instance="b"}
+        values: 0 1x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterLedgerClosed"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 120s
+        exp_samples: []
+
   - name: a crash raises an alert for each of its effects, and a calm market none
     interval: 5s
     input_series:

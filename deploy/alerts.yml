@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $value }} replicas of {{ $labels.ledger }} have lost data, so it waits"
           action: "Keep their folders, and restore the ledger by the runbook."
+      - alert: TidewaterLedgerClosed
+        expr: min by (ledger) (tidewater_closed unless on (instance) tidewater_block_age_seconds > 5) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.ledger }} was restored, and is closed until its operators reopen it"
+          action: "`tidewater doctor` lists the steps that are left. See the runbook's 'Restore a ledger'."
       - alert: TidewaterReplicaBehind
         expr: tidewater_block_age_seconds > 5 and tidewater_sound == 1
         for: 30s
@@ -173,7 +180,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The venue fills, releases and pays nothing"
-          action: "`tidewater doctor` says why. After a restore, repair or suspend each link."
+          action: "`tidewater doctor` says why."
       - alert: TidewaterLiquidationsWaiting
         expr: min by (ledger) (tidewater_accounts_in_breach unless on (instance) tidewater_block_age_seconds > 5) > 0
         for: 5m

@@ -48,7 +48,10 @@ impl Ledger {
         };
         let (restores, block) = (&overview.value.restores, Some(overview.at.number));
         let action = operation.into_action(answer.as_ref(), restores, block);
-        Ok(action.with_ledger_count(self.ledger_count()))
+        // From version 6, reopening counts the ledgers instead.
+        let counts = action.ledger_count().is_some()
+            && self.versions().await?.value.active < Change::ClosedUntilReopened.since().number();
+        Ok(if counts { action.with_ledger_count(self.ledger_count()) } else { action })
     }
 
     /// Draws up an operation and signs it, for a caller that holds a quorum of `operators`.
@@ -72,6 +75,8 @@ impl Ledger {
         mandates(): Mandates -> Mandates(Vec<Signed>);
         /// Either ledger: its active and supported versions. Release 0.2.0 refuses it as malformed.
         versions(): Versions -> Versions(Versions);
+        /// Either ledger: what it waits for, if a restore has closed it. Release 0.4.0 refuses it as malformed.
+        reopening(): Reopening -> Reopening(Option<Reopening>);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
         /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.

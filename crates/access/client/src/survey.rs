@@ -14,8 +14,8 @@ use crate::{At, Client, Endpoint, Ledger, Result};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Survey {
     pub deployment: DeploymentId,
-    /// Whether every ledger answered and every link is fresh, apart from retired ledgers. Some replicas
-    /// may still be down.
+    /// Whether every ledger answered and is open, and every link is fresh, apart from retired ledgers.
+    /// Some replicas may still be down.
     pub healthy: bool,
     pub ledgers: Vec<LedgerSurvey>,
     pub links: Vec<LinkSurvey>,
@@ -45,6 +45,9 @@ pub struct LedgerSurvey {
     pub leader: Option<ReplicaId>,
     /// The version of the rules that it runs.
     pub version: Option<u16>,
+    /// What it waits for, if a restore has closed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed: Option<Reopening>,
     pub replicas: Vec<ReplicaSurvey>,
 }
 
@@ -154,8 +157,22 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
         state => state == LinkState::Retired,
     };
     let unreachable = not_in_file(client.deployment(), views[0].as_deref());
-    let healthy = links.iter().all(is_sound) && unreachable.iter().all(|it| it.error.is_none());
-    let unasked = |reading| LedgerSurvey { reading, leader: None, version: None, replicas: vec![] };
+    let is_open = |it: &LedgerSurvey| {
+        let is_gone = |link: &LinkSurvey| {
+            link.ledger == it.reading.ledger && link.state == LinkState::Retired
+        };
+        it.closed.is_none() || links.iter().any(is_gone)
+    };
+    let healthy = links.iter().all(is_sound)
+        && ledgers.iter().all(is_open)
+        && unreachable.iter().all(|it| it.error.is_none());
+    let unasked = |reading| LedgerSurvey {
+        reading,
+        leader: None,
+        version: None,
+        closed: None,
+        replicas: vec![],
+    };
     ledgers.extend(unreachable.into_iter().map(unasked));
     Survey { deployment: client.deployment().id, healthy, ledgers, links }
 }
@@ -190,6 +207,10 @@ async fn survey_ledger(
     let overview = read(ledger, within, ledger.overview());
     let ((reading, view), statuses, versions) =
         join3(overview, ledger.current_statuses(within), ledger.survey_versions(within)).await;
+    let closed = match view.as_ref().is_some_and(|it| !it.restores.is_empty()) {
+        true => read(ledger, within, ledger.reopening()).await.1.flatten(),
+        false => None,
+    };
     let (endpoints, statuses): (Vec<_>, Vec<_>) = statuses.into_iter().unzip();
     let leaders = statuses.iter().flatten().filter(|status| status.role == Role::Leader);
     let leader = leaders.max_by_key(|status| status.term).map(|status| status.replica);
@@ -200,7 +221,16 @@ async fn survey_ledger(
                 (ReplicaId(seat), versions.supported_by(seat.into()));
             ReplicaSurvey { replica, address, status: status.ok(), supported_version, error }
         });
-    (LedgerSurvey { reading, leader, version: versions.active, replicas: replicas.collect() }, view)
+    (
+        LedgerSurvey {
+            reading,
+            leader,
+            version: versions.active,
+            closed,
+            replicas: replicas.collect(),
+        },
+        view,
+    )
 }
 
 fn survey_link(

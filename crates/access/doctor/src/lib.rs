@@ -4,6 +4,7 @@
 //! [`check_backing`] asks for more, since it reads every lien.
 
 mod backing;
+mod closed;
 mod ledgers;
 mod links;
 #[cfg(test)]
@@ -77,6 +78,8 @@ pub struct LedgerFacts {
     pub statement: Option<At<Statement>>,
     /// At the venue, the first page of the shortfalls that repairs have left.
     pub shortfalls: ShortfallPage,
+    /// What it waits for, if a restore has closed it.
+    pub reopening: Option<Reopening>,
 }
 
 /// How many items a finding lists before it counts the rest.
@@ -139,6 +142,7 @@ impl Facts {
             let (ledger, listed) =
                 (&self.ledgers[id.index()], &self.deployment.ledgers[id.index()]);
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
+            findings.extend(closed::check(self, id));
         }
         findings.extend(self.unlisted_ledgers());
         findings.extend(self.renumbering());
@@ -261,8 +265,11 @@ impl LedgerFacts {
             versions,
         )
         .await;
+        let is_restored = overview.as_ref().is_some_and(|(it, _)| !it.value.restores.is_empty());
+        let reopening = if is_restored { within(wait, ledger.reopening()).await } else { None };
         Self {
             versions,
+            reopening: reopening.and_then(|it| it.value),
             link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),
             replicas: statuses

@@ -28,7 +28,9 @@ pub(super) fn check(facts: &Facts, home: LedgerId) -> Vec<Finding> {
     };
     let state =
         match LinkState::of(ends.at_venue, ends.at_home, facts.has_left(home), &ends.protocol) {
-            LinkState::Frozen | LinkState::Stale if facts.has_left(home) => Some(ends.abandoned()),
+            LinkState::Frozen | LinkState::Stale if facts.has_left(home) => {
+                Some(ends.abandoned(facts.ledgers[LedgerId::VENUE.index()].reopening.is_some()))
+            }
             LinkState::Frozen => Some(ends.frozen()),
             LinkState::Stale | LinkState::Unknown if facts.only.is_some() => ends.alone(),
             LinkState::Stale => ends.stale(),
@@ -86,13 +88,13 @@ impl Ends<'_> {
     }
 
     /// A repair needs both ledgers, and one that has left may be off for good.
-    fn abandoned(&self) -> Finding {
-        let home = self.home;
+    fn abandoned(&self, is_closed: bool) -> Finding {
+        let (home, step) = (self.home, if is_closed { "reopen --abandon" } else { "suspend-link" });
         Finding::error(
             "link_frozen",
             format!("{home} is retired, and the venue still waits for its link to be repaired"),
             format!(
-                "if {home} is off for good, have the venue's operators propose `suspend-link \
+                "if {home} is off for good, have the venue's operators propose `{step} \
                  {home}`. Otherwise follow {REPAIR}"
             ),
         )

@@ -45,6 +45,7 @@ fn healthy() -> Facts {
             view: Some(Box::new(view)),
             statement: None,
             shortfalls: ShortfallPage::default(),
+            reopening: None,
             link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),
             supplies: (id != LedgerId::VENUE)
@@ -284,6 +285,21 @@ fn a_gone_ledgers_link_is_named_while_it_keeps_a_restored_venue_paused() {
         let fixes = Vec::from_iter(facts.diagnose().into_iter().map(|it| it.fix));
         assert!(matches!(&fixes[..], [fix] if fix.contains("`suspend-link ledger1`")), "{fixes:?}");
     }
+}
+
+#[test]
+fn a_closed_ledger_is_named_with_the_steps_that_are_left() {
+    let fix = |ledger: usize, unrepaired: Vec<LedgerId>, needs_activation| {
+        let mut facts = healthy();
+        facts.risk.as_mut().unwrap().pause = (ledger == 0).then_some(Pause::Restored);
+        facts.ledgers[ledger].reopening =
+            Some(Reopening { not_before: Stamp(0), unrepaired, needs_activation });
+        let [Finding { code: "ledger_closed", fix, .. }] = &facts.diagnose()[..] else { panic!() };
+        fix.clone()
+    };
+    assert!(fix(HOME, vec![], false).starts_with("have its operators propose `reopen`"));
+    let all = "up to 6, then repair the link with ledger1, then propose `reopen`";
+    assert!(fix(0, vec![LedgerId(1)], true).contains(all));
 }
 
 #[test]

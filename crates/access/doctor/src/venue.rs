@@ -14,7 +14,7 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
         findings.extend(assets(facts, listings));
     }
     if let Some(risk) = &facts.risk {
-        findings.extend([pause(risk), fund(risk), write_downs(risk)].into_iter().flatten());
+        findings.extend([pause(facts, risk), fund(risk), write_downs(risk)].into_iter().flatten());
     }
     if let Some((risk, listings)) = facts.risk.as_ref().zip(facts.listings.as_ref()) {
         let assets = risk.assets.iter().zip(&listings.assets);
@@ -27,7 +27,7 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
 fn shortfalls(facts: &Facts) -> Option<Finding> {
     let ShortfallPage { shortfalls, unrepaired } =
         &facts.ledgers[LedgerId::VENUE.index()].shortfalls;
-    // The hold that awaits those links has a finding of its own.
+    // A closed venue that awaits those links has a finding of its own.
     let is_held = facts.risk.as_ref().is_none_or(|it| it.pause == Some(Pause::Restored));
     let ledgers =
         unrepaired.iter().filter(|_| !is_held).flat_map(|it| facts.ledgers.get(it.index()));
@@ -83,14 +83,16 @@ fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
     [old, suspect, halted].into_iter().flatten()
 }
 
-fn pause(risk: &Risk) -> Option<Finding> {
-    let pause = risk.pause?;
+/// A closed venue has a finding of its own, unless it runs the previous release.
+fn pause(facts: &Facts, risk: &Risk) -> Option<Finding> {
+    let pause =
+        risk.pause.filter(|_| facts.ledgers[LedgerId::VENUE.index()].reopening.is_none())?;
     let problem = format!("the venue fills, releases and pays nothing {pause}");
     Some(match pause {
         Pause::Restored => Finding::error(
             "venue_paused",
             problem,
-            "repair or suspend each link, even that of a retired ledger",
+            "install this release on its replicas, and follow the runbook's \"Restore a ledger\"",
         ),
         _ => Finding::warning("venue_paused", problem, "wait; it takes seconds"),
     })

@@ -12,6 +12,7 @@ mod log_tail;
 pub mod machine;
 pub mod proposal;
 pub mod rehearsal;
+pub mod reopening;
 pub mod repair;
 mod staging;
 

@@ -48,7 +48,7 @@ impl Proposal {
                 return Err(Refusal::WrongDeployment);
             }
             deployment.ledger(command.ledger)?;
-            require_all_counted(&command.action, deployment)?;
+            require_all_counted(command, deployment)?;
             Verified::check(signed.clone()).map(drop)
         };
         check().map_err(cluster::bad_config(path))?;
@@ -160,10 +160,15 @@ impl Proposal {
     }
 }
 
-/// Refuses the venue's half of a repair if it was drawn up from a file that lacks one of these ledgers.
-/// Only the venue can judge one with no count, which earlier versions take.
-fn require_all_counted(action: &Action, deployment: &Deployment) -> Result<(), Refusal> {
-    let count = action.ledger_count().filter(|it| *it > 0);
+/// Refuses to reopen the venue, or to repair it under version 5, by a proposal that was drawn up from
+/// a file that lacks one of these ledgers.
+fn require_all_counted(command: &Command, deployment: &Deployment) -> Result<(), Refusal> {
+    let count = match command.action.operation() {
+        Some(Operation::Reopen { ledgers, .. }) if command.ledger == LedgerId::VENUE => {
+            Some(*ledgers)
+        }
+        _ => command.action.ledger_count().filter(|it| *it > 0),
+    };
     let Some(missing) = count.and_then(|it| deployment.ledgers.get(usize::from(it))) else {
         return Ok(());
     };
@@ -174,14 +179,17 @@ fn require_all_counted(action: &Action, deployment: &Deployment) -> Result<(), R
 }
 
 #[test]
-fn a_half_from_a_file_with_fewer_ledgers_is_not_signed_or_submitted() {
+fn a_proposal_that_counts_too_few_ledgers_is_not_signed_or_submitted() {
     let mut venue =
         fixtures::Solo::<fixtures::Puppet>::found(&fixtures::deployment(1), LedgerId::VENUE);
     let half = venue.plan_repair(LedgerId(1), 1, Usd::ZERO);
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("half.json");
-    files::create(&path, &files::to_json(&venue.sign_operation(half))).unwrap();
-    Proposal::read(&path, &fixtures::deployment(1)).unwrap();
-    let refusal = Proposal::read(&path, &fixtures::deployment(2)).unwrap_err().to_string();
-    assert!(refusal.contains("a deployment file that lacks ledger2"), "{refusal}");
+    for (version, operation) in [(Version::V5, half), (Version::V6, venue.plan_reopening(&[]))] {
+        venue.version = version;
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("change.json");
+        files::create(&path, &files::to_json(&venue.sign_operation(operation))).unwrap();
+        Proposal::read(&path, &fixtures::deployment(1)).unwrap();
+        let refusal = Proposal::read(&path, &fixtures::deployment(2)).unwrap_err().to_string();
+        assert!(refusal.contains("a deployment file that lacks ledger2"), "{refusal}");
+    }
 }

@@ -217,22 +217,6 @@ pub async fn require_no_epoch_taken(
     Err(Refusal::invalid(cause).into())
 }
 
-/// Refuses to repair a venue that has forgotten a ledger, under rules that would then pay that ledger's
-/// payouts again.
-pub async fn require_hold_on_withdrawals(client: &Client, venue: &LedgerView) -> Result<()> {
-    let Some(forgotten) = client.deployment().ledgers.get(venue.links.len() + 1) else {
-        return Ok(());
-    };
-    let change = Change::RestoresAwaitEveryLedger;
-    let is_held = runs(client.venue(), change).await?;
-    let cause = format_args!(
-        "the venue has forgotten {}, and could pay cash twice; first propose `activate` up to version {}",
-        forgotten.name,
-        change.since().number()
-    );
-    Ok(Refusal::unless(is_held, cause)?)
-}
-
 /// Writes a half to a new file. It names its `ledger`.
 pub fn write_half(path: &Path, ledger: &Ledger, half: &Repair) -> Result<()> {
     let mut fields = serde_json::to_value(half).expect("every field has a JSON form");
@@ -314,8 +298,7 @@ async fn repair_price(venue: &Ledger, name: &str, listed: Option<&ListedAsset>) 
     let unvalued = "so it cannot value the lost seizures and payouts";
     let Some(id) = listed.filter(|it| it.price.is_some()).map(|it| it.asset.id) else {
         return Err(Error::invalid(format!(
-            "the venue has no price for {name}, {unvalued}; list it, suspend any link that keeps \
-             the venue paused, and report its price"
+            "the venue has no price for {name}, {unvalued}; list it, and report its price"
         )));
     };
     let is_exact = runs(venue, Change::RepairKeepsValues).await?;

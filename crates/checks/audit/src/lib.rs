@@ -7,6 +7,7 @@
 mod auditor;
 mod bounds;
 mod chain;
+mod closed;
 mod collateral;
 mod commands;
 mod family;

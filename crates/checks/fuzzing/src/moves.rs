@@ -42,7 +42,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
     actions
 }
 
-fn operations() -> [Operation; 17] {
+fn operations() -> [Operation; 18] {
     let keys = key_set("spare", HOME);
     let start = Frontier { size: 0, roots: vec![] };
     let lane = LaneRewind { agreed: start.clone(), pruned: vec![] };
@@ -78,6 +78,7 @@ fn operations() -> [Operation; 17] {
             }],
         },
         Operation::AcceptShortfalls { total_max: Usd::whole(1) },
+        Operation::Reopen { ledgers: 2, abandoned: vec![LedgerId(1)] },
         Operation::SuspendLink { peer: HOME },
         Operation::RepairLink {
             repair: Box::new(Repair {

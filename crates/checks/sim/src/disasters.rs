@@ -2,6 +2,9 @@
 //!
 //! The audit is not shown what the ledger does between its backup and its restore. It follows the
 //! surviving history, and so checks what the other ledgers make of the lost one.
+//!
+//! A restored ledger stays closed for a minute, which is longer than any storm. In most seeds every
+//! machine sleeps through that minute, so that it costs nothing and the storm goes on afterwards.
 
 use std::time::Duration;
 
@@ -20,7 +23,11 @@ const DOWNTIME: Duration = Duration::from_millis(250);
 
 pub(crate) struct Disasters {
     random: Random,
-    storm: Duration,
+    /// When the storm ends, which is later by each sleep.
+    pub(crate) storm: Duration,
+    /// When the last wait to reopen a ledger ends. Nothing has to have recovered before then.
+    pub(crate) reopens_at: Duration,
+    sleeps: bool,
     ledgers: u64,
     next_at: Duration,
     /// The ledger that is about to be restored, and its replicas' disks by node.
@@ -32,6 +39,8 @@ impl Disasters {
         let mut disasters = Self {
             random: Random::from_seed(setup.seed),
             storm: setup.storm,
+            reopens_at: Duration::ZERO,
+            sleeps: setup.seed % 9 != 0,
             ledgers: setup.deployment.ledgers.len() as u64,
             next_at: Duration::MAX,
             backup: None,
@@ -40,6 +49,23 @@ impl Disasters {
             disasters.next_at = disasters.millis(1_500..5_000);
         }
         disasters
+    }
+
+    /// Called once a tick, to the very end.
+    pub(crate) fn await_reopening(&mut self, cluster: &Cluster) {
+        let (now, wait) = (cluster.world.now(), cluster.stage.take_reopening_wait());
+        if wait.is_zero() {
+            return;
+        }
+        let wait = TICK * wait.as_millis() as u32;
+        if self.sleeps {
+            tracing::info!("every machine sleeps for {wait:?}");
+            cluster.world.advance_to(now + wait);
+            self.storm += wait;
+            self.next_at = self.next_at.saturating_add(wait);
+        } else {
+            self.reopens_at = self.reopens_at.max(now + wait);
+        }
     }
 
     /// Called once a tick, until the storm ends.

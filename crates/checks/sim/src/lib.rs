@@ -71,12 +71,13 @@ pub fn run(seed: u64) -> Outcome {
         let mut nemesis = Nemesis::new(&setup);
         nemesis.start_clocks_ahead(&cluster, seed);
         let mut disasters = Disasters::new(&setup);
-        while logbook.is_clean() && world.now() < setup.storm {
+        while logbook.is_clean() && world.now() < disasters.storm {
             if !setup.has_only_lag {
                 disguises.act(&mut cluster);
                 nemesis.act(&mut cluster);
             }
             disasters.act(&mut cluster);
+            disasters.await_reopening(&cluster);
             cluster.roll_out();
             cluster.tick();
         }
@@ -84,7 +85,8 @@ pub fn run(seed: u64) -> Outcome {
         nemesis.heal(&mut cluster);
         cluster.examine();
         while logbook.is_clean() && !logbook.is_finished() {
-            if world.now() > setup.storm + RECOVERY_MAX {
+            disasters.await_reopening(&cluster);
+            if world.now() > disasters.storm.max(disasters.reopens_at) + RECOVERY_MAX {
                 logbook.fail_to_recover(RECOVERY_MAX);
             }
             cluster.tick();

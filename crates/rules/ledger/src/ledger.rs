@@ -65,6 +65,8 @@ pub struct Ledger<R> {
     revoked: Revoked,
     /// It is stored from version 5 on.
     overtaken: Overtaken,
+    /// It is stored from version 6 on.
+    pub(crate) closed: bool,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -88,6 +90,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             peer_versions,
             revoked,
             overtaken,
+            closed,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
@@ -99,6 +102,9 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
         }
         if *version >= Version::V5 {
             overtaken.serialize(writer)?;
+        }
+        if *version >= Version::V6 {
+            closed.serialize(writer)?;
         }
         Ok(())
     }
@@ -123,6 +129,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             true => Overtaken::deserialize_reader(reader)?,
             false => Overtaken::default(),
         };
+        let closed = version >= Version::V6 && bool::deserialize_reader(reader)?;
         let backlog = Backlog::default();
         Ok(Self {
             version,
@@ -143,6 +150,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             peer_versions,
             revoked,
             overtaken,
+            closed,
         })
     }
 }
@@ -196,6 +204,7 @@ impl<R: Rules> Ledger<R> {
             peer_versions: PeerVersions::default(),
             revoked: Revoked::default(),
             overtaken: Overtaken::default(),
+            closed: false,
         })
     }
 
@@ -264,6 +273,7 @@ impl<R: Rules> Ledger<R> {
             peer_versions: PeerVersions::default(),
             revoked: Revoked::default(),
             overtaken: Overtaken::default(),
+            closed: false,
         })
     }
 
@@ -371,6 +381,7 @@ impl<R: Rules> Ledger<R> {
         }
         if let Some(from) = upgraded_from {
             self.unite_keys(from);
+            self.close_at_activation(from);
         }
         // A repair comes before the proofs, so that the rules never see messages of two epochs.
         let (verdicts, inbox);
@@ -438,9 +449,8 @@ impl<R: Rules> Ledger<R> {
             }
             downtime => downtime,
         };
-        // A restored venue's hold is part of its outage.
-        let is_held = self.links.iter().any(Link::is_held);
-        let elapsed = if is_held { Span(0) } else { now.stamp.since(self.last.stamp) };
+        // The time for which a restored venue is closed is part of its outage.
+        let elapsed = if self.is_closed() { Span(0) } else { now.stamp.since(self.last.stamp) };
         let for_links = match downtime {
             // No price counts until the reporters have said how long it was.
             Downtime::Unknown if self.rules.can_time_an_outage() => Downtime::Estimated,
@@ -484,6 +494,7 @@ impl<R: Rules> Ledger<R> {
                     orders.iter().filter(|it| self.can_never_run(it)).copied().collect(),
                 ))
             }
+            Query::Reopening => Ok(View::Reopening(self.reopening())),
             Query::Mandates => Ok(View::Mandates(self.mandates().to_vec())),
             Query::Versions => Ok(View::Versions(Versions {
                 active: self.version.number(),
@@ -505,6 +516,7 @@ impl<R: Rules> Ledger<R> {
             | Query::LastChange { .. }
             | Query::Outcome { .. }
             | Query::Revoked { .. }
+            | Query::Reopening
             | Query::Mandates
             | Query::Versions
             | Query::Handovers { .. } => Reading::now(self.query(query)),
@@ -549,7 +561,8 @@ impl<R: Rules> Ledger<R> {
         Context {
             block: self.last,
             version: self.version,
-            held: self.links.iter().any(Link::is_held),
+            closed: self.closed,
+            held: self.is_held(),
             since_restore: self.restores.last().map(|it| self.last.stamp.since(it.stamp)),
             peers: self.links.iter().map(peer).collect(),
             ..context
@@ -649,6 +662,9 @@ impl<R: Rules> Ledger<R> {
             return Ok(Verdict::Operated(Err(Refusal::Overloaded)));
         }
         let (signed, command) = (command.signed(), command.command());
+        if let Err(refusal) = self.require_runs_now(&command.action) {
+            return Ok(Verdict::Operated(Err(refusal)));
+        }
         if let Action::Revoke { orders } = &command.action {
             context.work.commands += command.action.steps() as u32;
             return Ok(Verdict::Operated(self.revoke(command.signer, orders)));
@@ -724,7 +740,8 @@ impl<R: Rules> Ledger<R> {
             Operation::RewindLink { .. } => Err(Refusal::ProposalOutdated),
             Operation::SuspendLink { peer } => self.suspend(context, *peer),
             Operation::RepairLink { repair } => self.repair(context, repair, command),
-            Operation::AddLedger { ledger, info } => self.add_ledger(*ledger, info),
+            Operation::Reopen { ledgers, abandoned } => self.reopen(context, *ledgers, abandoned),
+            Operation::AddLedger { ledger, info } => self.add_ledger(context, *ledger, info),
             Operation::RetireLedger { ledger } => self.retire_ledger(*ledger),
             _ => return None,
         })

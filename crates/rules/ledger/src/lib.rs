@@ -9,6 +9,7 @@ mod backlog;
 mod certify;
 mod changes;
 mod checked;
+mod closed;
 mod conversion;
 mod copy;
 mod cut;

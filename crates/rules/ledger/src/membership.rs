@@ -4,9 +4,12 @@
 use std::sync::Arc;
 
 use link::Link;
-use wire::{AddedLedger, COLLATERAL_LEDGERS_MAX, Change, LedgerId, LedgerInfo, Refusal};
+use wire::{
+    AddedLedger, COLLATERAL_LEDGERS_MAX, Change, Event, FreezeCause, KeySet, LedgerId, LedgerInfo,
+    Refusal,
+};
 
-use crate::{Ledger, Rules};
+use crate::{Context, Ledger, Rules};
 
 impl<R: Rules> Ledger<R> {
     /// The ledgers that joined after the founding, in order.
@@ -14,7 +17,14 @@ impl<R: Rules> Ledger<R> {
         &self.added
     }
 
-    pub(crate) fn add_ledger(&mut self, peer: LedgerId, info: &LedgerInfo) -> Result<(), Refusal> {
+    /// A closed venue adds only ledgers that it has forgotten. Such a link starts as the restore left
+    /// the others, since old proofs could otherwise bring back liens that have ended.
+    pub(crate) fn add_ledger(
+        &mut self,
+        context: &mut Context,
+        peer: LedgerId,
+        info: &LedgerInfo,
+    ) -> Result<(), Refusal> {
         self.require_venue()?;
         info.check()?;
         let next = self.links.len() + 1;
@@ -22,18 +32,32 @@ impl<R: Rules> Ledger<R> {
             return Err(Refusal::ProposalOutdated);
         }
         Refusal::unless_within("collateral ledgers", next, COLLATERAL_LEDGERS_MAX)?;
+        let venue_keys = match self.closed {
+            // They sign nothing on this link, and its repair replaces them.
+            true => self.latest_keys_of(|_| true).expect("every ledger has a link"),
+            false => self.keys_for_new_link()?,
+        };
+        let (own, other) = ((LedgerId::VENUE, venue_keys), (peer, info.link_keys));
+        let mut link = Link::with_keys(self.gate().deployment, *self.protocol(), own, other);
+        if self.closed {
+            link.restore(self.version);
+            context.emit(Event::Frozen { peer, cause: FreezeCause::Restored });
+        }
+        self.links.push(link);
+        Arc::make_mut(&mut self.added).push(AddedLedger { info: info.clone(), venue_keys });
+        Ok(())
+    }
+
+    fn keys_for_new_link(&self) -> Result<KeySet, Refusal> {
         // A frozen link's keys may be stolen, or shared with a copy of this ledger.
         let open = self.links.iter().filter(|link| !link.is_frozen()).map(Link::outbox);
         let latest = open.max_by_key(|outbox| outbox.epoch()).ok_or(Refusal::AwaitingRepair)?;
-        let mut venue_keys = *latest.keys();
+        let mut keys = *latest.keys();
         if self.version.has(Change::KeysRetireEverywhere) {
-            venue_keys = self.latest_keys_of(|link| !link.is_frozen()).unwrap_or(venue_keys);
-            self.require_unretired(&venue_keys)?;
+            keys = self.latest_keys_of(|link| !link.is_frozen()).unwrap_or(keys);
+            self.require_unretired(&keys)?;
         }
-        let (own, other) = ((LedgerId::VENUE, venue_keys), (peer, info.link_keys));
-        self.links.push(Link::with_keys(self.gate().deployment, *self.protocol(), own, other));
-        Arc::make_mut(&mut self.added).push(AddedLedger { info: info.clone(), venue_keys });
-        Ok(())
+        Ok(keys)
     }
 
     pub(crate) fn retire_ledger(&mut self, peer: LedgerId) -> Result<(), Refusal> {

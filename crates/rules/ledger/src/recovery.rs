@@ -15,12 +15,14 @@ impl<R: Rules> Ledger<R> {
         &self.restores
     }
 
-    /// Freezes every link, in the first block after a restore that kept the blocks up to `kept`.
+    /// Closes the ledger and freezes every link, in the first block after a restore that kept the
+    /// blocks up to `kept`.
     pub(crate) fn restore(&mut self, context: &mut Context, kept: u64) {
         self.restores.push(Restore { kept, stamp: self.last.stamp });
+        self.closed = self.version.has(Change::ClosedUntilReopened);
         context.emit(Event::Restored { last_kept: kept });
         for link in &mut self.links {
-            link.restore();
+            link.restore(self.version);
             context.emit(Event::Frozen { peer: link.peer(), cause: FreezeCause::Restored });
         }
     }
@@ -89,10 +91,12 @@ impl<R: Rules> Ledger<R> {
         Ok(())
     }
 
-    /// The ledgers that a restored venue has no link with, and that its `half` of a repair counts.
+    /// Under version 5: the ledgers that a restored venue has no link with, and that its `half` of a repair counts.
     fn forgotten_ledgers(&self, half: &Command) -> Result<Vec<LedgerId>, Refusal> {
         let count = half.action.ledger_count().filter(|_| {
-            !self.restores.is_empty() && self.version.has(Change::RestoresAwaitEveryLedger)
+            !self.restores.is_empty()
+                && self.version.has(Change::RestoresAwaitEveryLedger)
+                && !self.version.has(Change::ClosedUntilReopened)
         });
         let Some(count) = count else { return Ok(vec![]) };
         let known = self.links.len() as u16 + 1;

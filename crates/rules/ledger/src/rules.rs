@@ -137,14 +137,19 @@ pub struct Context {
     pub restored: bool,
     /// How long ago the first block after the last restore was, if there has been one.
     pub since_restore: Option<Span>,
-    /// The ledgers that this block's repairs count, and that a restored venue has no link with.
+    /// Whether the ledger was restored, and its operators have yet to reopen it.
+    pub closed: bool,
+    /// The peers whose links are still unrepaired, if this block reopens the ledger without them.
+    pub abandoned: Vec<LedgerId>,
+    /// Under version 5: the ledgers that this block's repairs count, and that a restored venue has no link with.
     pub forgotten_ledgers: Vec<LedgerId>,
     /// Whether it is the first of its term, or comes over `stale_after / 2` after the last. Links
     /// may then be stale through no fault of theirs.
     pub interrupted: bool,
     /// At the venue: how far its stamp can be trusted with the time since the last block.
     pub downtime: Downtime,
-    /// Whether the ledger was restored, and some link has been neither repaired nor suspended since.
+    /// Before version 6: whether the ledger was restored, and some link has been neither repaired nor
+    /// suspended since.
     pub held: bool,
     /// The links, after this block's proofs, in order of ledger.
     pub peers: Vec<Peer>,

@@ -50,6 +50,7 @@ impl Context {
             work: Work::default(),
             peers: self.peers.clone(),
             repairs: self.repairs.clone(),
+            abandoned: self.abandoned.clone(),
             forgotten_ledgers: self.forgotten_ledgers.clone(),
             runner: Default::default(),
             events: vec![],

@@ -28,7 +28,8 @@ pub(crate) struct Recovery {
     open_from: u64,
     /// The ledger was restored, and this link has not been repaired since.
     is_silent: bool,
-    /// The ledger was restored, and this link has been neither reopened nor suspended since.
+    /// The ledger was restored before version 6, and this link has been neither reopened nor
+    /// suspended since.
     is_held: bool,
 }
 
@@ -61,9 +62,13 @@ impl Link {
         self.recovery.is_silent
     }
 
-    /// Whether a restored ledger still waits for this link to be repaired or suspended.
+    /// Before version 6: whether a restored ledger still waits for this link to be repaired or suspended.
     pub fn is_held(&self) -> bool {
         self.recovery.is_held
+    }
+
+    pub fn end_hold(&mut self) {
+        self.recovery.is_held = false;
     }
 
     /// At the venue: the block after the last repair's statement. It is 0 before any repair, and
@@ -103,14 +108,15 @@ impl Link {
 
     pub fn suspend(&mut self) {
         self.freeze(FreezeCause::Suspended, None);
-        self.recovery.is_held = false;
+        self.end_hold();
     }
 
     /// Notes that the ledger was restored from a backup, or overridden.
-    pub fn restore(&mut self) {
+    pub fn restore(&mut self, version: Version) {
         self.freeze(FreezeCause::Restored, None);
         self.outbox.unsigned_handovers.clear();
-        (self.recovery.is_silent, self.recovery.is_held) = (true, true);
+        self.recovery.is_silent = true;
+        self.recovery.is_held = !version.has(Change::ClosedUntilReopened);
     }
 
     /// Gives both directions new keys and empty lanes, and returns the old lanes to the peer. The

@@ -130,6 +130,7 @@ impl Operation {
             Self::Activate { version } => version.max(Version::V4),
             Self::ConfirmReplicas { .. } => Version::V4,
             Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Version::V5,
+            Self::Reopen { .. } => Version::V6,
             Self::SetMarket { .. }
             | Self::SetAsset { .. }
             | Self::SetTerms { .. }

@@ -7,8 +7,8 @@
 //! A value can come back, so the last eight bytes of the digest give way to the number of the block
 //! at which the proposal was drawn up. The ledger compares that with its [`Setting`]'s last change.
 //!
-//! A half of a repair overwrites no value. In place of a digest, the first two bytes of the venue's
-//! half count the deployment's ledgers, since a restored venue may have forgotten some.
+//! A half of a repair overwrites no value. Under version 5, the first two bytes of the venue's half
+//! count the deployment's ledgers in place of a digest. Later versions ignore them.
 
 use borsh::BorshSerialize;
 
@@ -133,6 +133,7 @@ impl Operation {
             | Self::EndGrace
             | Self::ChargeShortfalls { .. }
             | Self::AcceptShortfalls { .. }
+            | Self::Reopen { .. }
             | Self::ConfirmPrice { .. }
             | Self::Delist { .. }
             | Self::AddLedger { .. }

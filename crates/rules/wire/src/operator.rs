@@ -57,6 +57,9 @@ pub enum Operation {
     ChargeShortfalls { charges: Vec<Charge> },
     /// At the venue: let the fund bear every [`Shortfall`], if they come to at most `total_max`.
     AcceptShortfalls { total_max: Usd },
+    /// Open a restored ledger again. Each of its links must be repaired, unless that peer is `abandoned`.
+    /// `ledgers` counts the deployment's ledgers, venue included, since a venue may have forgotten some.
+    Reopen { ledgers: u16, abandoned: Vec<LedgerId> },
 }
 
 /// One ledger's half of a repair under version 1.

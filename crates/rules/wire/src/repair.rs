@@ -142,7 +142,7 @@ pub struct Shortfall {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct ShortfallPage {
     pub shortfalls: Vec<Shortfall>,
-    /// The links that have not been repaired since the venue was restored. Each may hide more.
+    /// The links that the venue was reopened without, and that have not been repaired since. Each may hide more.
     pub unrepaired: Vec<LedgerId>,
 }
 

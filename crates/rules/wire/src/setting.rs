@@ -41,6 +41,8 @@ pub enum Setting {
     ConfirmedHolders,
     /// Who bears the shortfalls that repairs have left.
     Shortfalls,
+    /// Whether a restored ledger has been reopened.
+    Reopening,
 }
 
 impl Operation {
@@ -60,6 +62,7 @@ impl Operation {
             Self::DrawFund { to, .. } => Setting::Draw(to),
             Self::EndGrace => Setting::Grace,
             Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Setting::Shortfalls,
+            Self::Reopen { .. } => Setting::Reopening,
             Self::Activate { version } => Setting::Activation(version),
             Self::ConfirmReplicas { .. } => Setting::ConfirmedHolders,
             Self::RotateKeys { .. } => Setting::LinkKeys,

@@ -68,6 +68,8 @@ pub enum Query {
     Shortfalls { after: Option<Key> },
     /// Venue, from version 5: the price at which a repair would now value each asset that it can.
     RepairPrices,
+    /// Either ledger: what it waits for, if a restore has closed it.
+    Reopening,
 }
 
 /// The answer to a [`Query`].
@@ -106,6 +108,7 @@ pub enum View {
     Revoked(Vec<CommandId>),
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
+    Reopening(Option<Reopening>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -421,9 +424,7 @@ pub enum Pause {
     Sweep,
     #[strum(to_string = "while it writes down a deficit")]
     WriteDown,
-    #[strum(
-        to_string = "after a restore, until its links are repaired and earlier commands have expired"
-    )]
+    #[strum(to_string = "after a restore, until its operators reopen it")]
     Restored,
 }
 

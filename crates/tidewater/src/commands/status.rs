@@ -15,7 +15,7 @@ use crate::target::Target;
 /// Show each ledger's leader, height and version, and each link's lag and backlog
 #[derive(clap::Args)]
 #[command(after_help = "\
-It exits with 1 unless every ledger answers, every link is fresh, and no message or history is stuck.
+It exits with 1 unless every ledger answers and is open, every link is fresh, and no message or history is stuck.
 
 Example:
   tidewater status")]
@@ -52,6 +52,10 @@ impl Status {
             table(["LINK", "STATE", "LAG", "BACKLOG TO VENUE", "BACKLOG FROM VENUE"], links),
         ];
         let mut notes: Vec<_> = survey.ledgers.iter().flat_map(notes).collect();
+        let closed = survey.ledgers.iter().filter(|it| it.closed.is_some());
+        notes.extend(closed.map(|it| {
+            format!("{} is closed after a restore, until its operators reopen it", it.reading.name)
+        }));
         notes.extend(history_findings.iter().map(|it| it.problem.clone()));
         sections.extend((!notes.is_empty()).then(|| notes.join("\n")));
         let healthy = survey.healthy;
@@ -61,7 +65,9 @@ impl Status {
     }
 }
 
-fn ledger_cells(LedgerSurvey { reading, leader, version, replicas }: &LedgerSurvey) -> [String; 7] {
+fn ledger_cells(
+    LedgerSurvey { reading, leader, version, replicas, .. }: &LedgerSurvey,
+) -> [String; 7] {
     let upgraded = replicas.iter().filter(|it| it.supported_version > *version).count();
     let serving = replicas.iter().filter(|replica| trouble(replica, replicas).is_none()).count();
     [

@@ -16,6 +16,7 @@ use self::membership::Membership;
 pub(crate) use self::resume::Model;
 use crate::bounds::Knowledge;
 use crate::chain::{Chain, Known};
+use crate::closed::Closed;
 use crate::commands::Commands;
 use crate::money::Money;
 use crate::outages::Outages;
@@ -33,6 +34,7 @@ pub struct Auditor {
     /// Absent if some ledger's first records are missing.
     money: Option<Money>,
     outages: Outages,
+    closed: BTreeMap<LedgerId, Closed>,
     findings: Findings,
     causes: Vec<SeizureCause>,
     is_finishing: bool,
@@ -91,6 +93,7 @@ impl Auditor {
             ledgers: deployment.ledger_ids().map(|id| Followed::new(deployment, id)).collect(),
             only: None,
             money: Some(Money::new(deployment)),
+            closed: BTreeMap::new(),
             outages: Outages::default(),
             findings: Findings::new(deployment.ledgers.iter().map(|it| it.name.clone()).collect()),
             causes: vec![],
@@ -274,6 +277,7 @@ impl Auditor {
         let (ledger, out) = (&mut self.ledgers[id.index()], &mut self.findings);
         let accepted = ledger.commands.execute(record, seen, out);
         ledger.signers.check_commands(&accepted, &record.block, out);
+        self.closed.entry(id).or_default().follow(record, &accepted, out);
         let mut arrived = vec![];
         if let Some(money) = &mut self.money {
             ledger.signers.check_operations(&accepted, out);

@@ -185,7 +185,13 @@ impl Venue {
         assets: &[AssetPrice],
         out: &mut Findings,
     ) {
-        self.require_running("a move of prices", out);
+        let is_first = |asset: &AssetPrice| self.world.scene.price(asset.asset) == Price::ZERO;
+        let are_first = markets.is_empty() && assets.iter().all(is_first);
+        // A closed venue takes an asset's first price, which its ledger's repair needs.
+        if !(are_first && self.version >= Version::V6 && self.sweep.pause == Some(Pause::Restored))
+        {
+            self.require_running("a move of prices", out);
+        }
         self.note_unit_credits();
         for (priced, price) in priced(markets, assets) {
             self.check_return(priced, out);

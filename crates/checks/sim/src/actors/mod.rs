@@ -8,6 +8,7 @@ mod laddering;
 mod latecomer;
 mod observer;
 mod office;
+mod reopeners;
 mod repairers;
 mod reporters;
 mod terms;
@@ -59,6 +60,8 @@ pub(crate) struct Stage {
     awaits_latecomer: Arc<AtomicBool>,
     /// Commands and queries that traders and operators still wait for.
     calls_open: Arc<AtomicU64>,
+    /// How long the operators have just found that they must wait to reopen a restored ledger.
+    reopening_wait: Arc<Mutex<Duration>>,
 }
 
 impl Stage {
@@ -75,11 +78,16 @@ impl Stage {
                 .map(|hindered| watch::Sender::new(Conditions { hindered, ..Default::default() })),
             awaits_latecomer: Arc::new(setup.has_latecomer.into()),
             calls_open: Arc::default(),
+            reopening_wait: Arc::default(),
         }
     }
 
     pub(crate) fn ask_to_replace(&self, seat: Seat) {
         self.seats_to_replace.lock().push(seat);
+    }
+
+    pub(crate) fn take_reopening_wait(&self) -> Duration {
+        std::mem::take(&mut self.reopening_wait.lock())
     }
 
     /// Traders and operators begin nothing more, and relays catch up.

@@ -7,6 +7,7 @@ use host::Host;
 use wire::*;
 
 use super::office::{send, sign_and_send};
+use super::reopeners::keep_open;
 use super::user::User;
 use super::{Stage, dawdle};
 use crate::setup::{REPAIRS_MAX, repair_keys};
@@ -19,7 +20,9 @@ pub(crate) async fn repairers(host: Host, stage: Stage) {
     let user = User::new(host.clone(), stage.clone());
     let homes = Vec::from_iter(stage.deployment.peers_of(LedgerId::VENUE));
     let watches = join_all(homes.iter().map(|home| keep_repaired(&host, &user, *home)));
-    tokio::join!(suspend(&user, &homes), watches);
+    let ledgers = stage.deployment.ledger_ids();
+    let reopenings = join_all(ledgers.map(|ledger| keep_open(&host, &user, ledger)));
+    tokio::join!(suspend(&user, &homes), watches, reopenings);
 }
 
 /// Lets the fund bear any bad debt that repairs have left, so that releases go on.
@@ -48,10 +51,7 @@ async fn keep_repaired(host: &Host, first: &User, home: LedgerId) {
         let mut halves = loop {
             dawdle(&user.random, 1_000).await;
             // Between two halves no notice is accepted, so operators keep their file up to date.
-            let deployment = first.stage.logbook.updated(&first.stage.deployment);
-            if deployment != user.stage.deployment {
-                user = User::new(host.clone(), Stage { deployment, ..first.stage.clone() });
-            }
+            user = user.with_newest_file(host, first);
             if let Some(halves) = plan(&user, home, attempt).await {
                 break halves;
             }
@@ -83,7 +83,7 @@ async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(Ledger
             user.stage.logbook.fail(format_args!("the link with ledger{home} froze: {freeze:?}"));
         }
     }
-    // A restored venue takes no price while it waits for this link, so the link is suspended first.
+    // Before version 6, a restored venue takes no price while it waits for this link, so the link is suspended first.
     if links[0].frozen.as_ref().is_some_and(|freeze| freeze.cause == FreezeCause::PastLimit) {
         send(user.clone(), LedgerId::VENUE, Operation::SuspendLink { peer: home }).await;
     }

@@ -18,6 +18,15 @@ pub(super) struct User {
 }
 
 impl User {
+    /// The same user, with the `first` one's deployment file brought up to date.
+    pub(super) fn with_newest_file(self, host: &Host, first: &Self) -> Self {
+        let deployment = first.stage.logbook.updated(&first.stage.deployment);
+        if deployment == self.stage.deployment {
+            return self;
+        }
+        Self::new(host.clone(), Stage { deployment, ..first.stage.clone() })
+    }
+
     pub(super) fn new(host: Host, stage: Stage) -> Self {
         let random = host.random.clone();
         Self { client: Client::new(host, stage.deployment.clone()), stage, random }

@@ -79,6 +79,11 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
             "1 while a write to its log has waited over 2 s, so that it helps to commit nothing",
             status.is_disk_stalled().into(),
         ),
+        (
+            "closed",
+            "1 from a restore until the operators reopen the ledger",
+            head.as_ref().map_or(f64::NAN, |head| head.is_closed.into()),
+        ),
         ("active_version", "The version of the rules that its state runs", active),
         ("supported_version", "The newest version of the rules that it can run", supported),
         ("term", "The highest term seen", status.term as f64),

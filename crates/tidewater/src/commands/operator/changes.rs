@@ -5,8 +5,7 @@ use std::path::PathBuf;
 
 use client::{Client, Ledger};
 use operations::proposal::VERSIONS_WAIT;
-use operations::repair;
-use operations::{Card, files, founding};
+use operations::{Card, files, founding, reopening, repair};
 use wire::*;
 
 use super::membership::MembershipChange;
@@ -86,6 +85,14 @@ pub enum Change {
         /// The file that `plan-repair` wrote for this ledger
         plan: PathBuf,
     },
+    /// Open a restored ledger again, once its links are repaired
+    #[command(after_help = "Example:\n  tidewater operator propose … reopen")]
+    Reopen {
+        /// Go on without repairing the link with this ledger. The venue then pays and releases nothing
+        /// until that repair, or until `accept-shortfalls`
+        #[arg(long, value_name = "LEDGER", value_delimiter = ',')]
+        abandon: Vec<String>,
+    },
     /// Run the next version of the rules, once all five replicas support it. It cannot be undone
     #[command(after_help = "Example:\n  tidewater operator propose … activate 5")]
     Activate {
@@ -151,6 +158,7 @@ impl Change {
                     is_linked,
                     format_args!("{} has no link with {name}", ledger.name()),
                 ))?;
+                reopening::require_activated(ledger).await?;
                 Operation::SuspendLink { peer }
             }
             Self::RepairLink { plan } => {
@@ -158,10 +166,12 @@ impl Change {
                 repair::require_unretired([ledger, client.ledger(half.peer)?], &half).await?;
                 repair::require_epoch_free(client, ledger.id(), &half).await?;
                 repair::require_no_epoch_taken(client, &view, &half).await?;
-                if ledger.id() == LedgerId::VENUE {
-                    repair::require_hold_on_withdrawals(client, &view).await?;
-                }
+                reopening::require_activated(ledger).await?;
                 Operation::RepairLink { repair: Box::new(half) }
+            }
+            Self::Reopen { abandon } => {
+                let abandoned = abandon.iter().map(|name| ledger_named(client.deployment(), name));
+                reopening::plan(client, ledger, abandoned.collect::<Result<_, _>>()?).await?
             }
         })
     }

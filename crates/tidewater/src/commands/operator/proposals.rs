@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use cluster::keys;
-use operations::files;
 use operations::proposal::Proposal;
+use operations::{files, reopening};
 use serde_json::json;
 use wire::{Deployment, Key, Operation, QUORUM, Refusal, Span};
 
@@ -145,6 +145,23 @@ impl Submit {
                 let venue = ledger.overview().await?.value;
                 operations::repair::require_no_epoch_taken(&client, &venue, half).await?;
             }
+        }
+        match proposal.operation() {
+            Operation::RepairLink { .. } | Operation::SuspendLink { .. } => {
+                reopening::require_activated(ledger).await?;
+            }
+            Operation::Reopen { abandoned, .. } => {
+                reopening::require_repaired(&client, ledger, abandoned).await?;
+                if let Some(left) = reopening::time_left(ledger).await? {
+                    let seconds = left.0.div_ceil(Span::seconds(1).0);
+                    eprintln!(
+                        "Waiting {seconds} s for commands from before the restore to expire."
+                    );
+                    reopening::wait_for_old_deadlines(ledger).await?;
+                    reopening::require_repaired(&client, ledger, abandoned).await?;
+                }
+            }
+            _ => {}
         }
         let (name, block) = (ledger.name(), proposal.submit(ledger).await?);
         output.show(

@@ -121,6 +121,7 @@ fn bears_on_margin(operation: &Operation) -> bool {
             | Activate { .. }
             | ConfirmReplicas { .. }
             | RepairLink { .. }
+            | Reopen { .. }
             | AddLedger { .. }
     )
 }

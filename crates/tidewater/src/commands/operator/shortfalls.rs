@@ -36,7 +36,7 @@ pub(super) fn describe(client: &Client, page: &ShortfallPage) -> Option<String> 
     let mut lines = vec!["The venue pays and releases nothing.".to_owned()];
     for ledger in page.unrepaired.iter().flat_map(|it| client.ledger(*it)) {
         lines.push(format!(
-            "It may have forgotten payouts on {}. If it has no such link, add that ledger again. Then repair the link, or suspend it and propose `accept-shortfalls`.",
+            "It may have forgotten payouts on {}. Repair that link, or propose `accept-shortfalls`.",
             ledger.name()
         ));
     }

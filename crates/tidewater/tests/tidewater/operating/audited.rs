@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::disasters::{Repairing, back_up, destroy_disks, reopen, restore_and_start};
 use super::*;
 use crate::gateway::web::scrape;
 
@@ -23,6 +23,7 @@ async fn an_audit_checks_all_since_a_restore_and_names_what_it_could_not() {
     let pause = async || rig.client.venue().risk().await.ok().map(|risk| risk.value.pause);
     becomes(Some(Some(Pause::Restored)), pause).await;
     Repairing::begin(&rig, 0).await.end(&rig).await;
+    reopen(&rig, VENUE).await;
     becomes(Some(None), pause).await;
     rig.link_becomes_fresh(true).await;
     trade(&bob, &ann, limit(Side::Buy, 4, 100)).await;

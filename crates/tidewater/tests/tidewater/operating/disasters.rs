@@ -6,7 +6,7 @@ use host::Host;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::gateway::web::{GATEWAY, start_gateway};
+use crate::gateway::web::{GATEWAY, scrape, start_gateway};
 
 /// Kills all five replicas and erases their witnesses, as a power cut would.
 fn cut_power(rig: &Rig, ledger: LedgerId) {
@@ -36,6 +36,12 @@ pub async fn back_up(rig: &Rig, ledger: LedgerId) {
     let block = runbook("Back up a ledger").next().replace("saltmarsh", rig.ledger(ledger).name());
     let leader = rig.cluster.leader(ledger).await.unwrap().0;
     run(&rig.shell, &block, &machine(rig, ledger, leader)).await;
+}
+
+/// Reopens a restored ledger by the runbook. That takes until a minute after its restore, so only
+/// tests of what follows call it.
+pub async fn reopen(rig: &Rig, ledger: LedgerId) {
+    enact(rig, ledger, runbook("Reopen a restored ledger").next(), &machine(rig, ledger, 0)).await;
 }
 
 /// A repair by the runbook, both of whose halves have run.
@@ -193,19 +199,31 @@ async fn a_restored_ledger_names_its_keys_and_its_repair_lists_the_lost_lien() {
         printed.lines().any(|it| it.starts_with("issuer of SALT") && it.contains(&issuer)),
         "{printed}"
     );
-    let expected = ["link_frozen", "claim_unbacked"].map(String::from).to_vec();
+    let expected = ["ledger_closed", "link_frozen", "claim_unbacked"].map(String::from).to_vec();
     becomes(expected, || findings(&rig.shell, "")).await;
     let unbacked = format!("on {lost} of {} (9 claimed, 0 locked", cyd.key());
     assert!(String::from_utf8(rig.shell.run("doctor").await.stdout).unwrap().contains(&unbacked));
     let refused = bob.lock(SALT, Amount::whole(69), DAY).await.unwrap_err();
-    assert_eq!(refused.code(), "link_frozen");
+    assert_eq!(refused, Refusal::CLOSED.into());
     rig.shell.fails("audit", 1, "awaiting_repair").await;
+    convene(&rig, SALTMARSH);
+    run(&rig.shell, runbook("Reopen a restored ledger").next(), &machine(&rig, SALTMARSH, 0)).await;
+    let too_soon = sign_and_submit(&rig).await.unwrap_err();
+    assert!(too_soon.contains("the link with tidewater is not repaired"), "{too_soon}");
+    run(&rig.shell, "mv change.json reopen.json", &[]).await;
 
     let repair = Repairing::begin(&rig, 0).await;
     assert!(repair.evidence.contains("saltmarsh froze the link, because it was restored"));
     let lines = repair.end(&rig).await;
     assert_eq!(lines[3..], [format!("{} SALT claim on {lost} 9 0 0", cyd.key())], "{lines:?}");
     assert_eq!([claimed(&ann).await, claimed(&cyd).await], [100, 0].map(Amount::whole));
+    assert_eq!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap_err(), Refusal::CLOSED.into());
+    let status = String::from_utf8(rig.shell.run("status").await.stdout).unwrap();
+    assert!(status.contains("saltmarsh is closed after a restore"), "{status}");
+    let metrics = &rig.client.deployment().ledgers[1].replicas[0].metrics_address;
+    becomes(Some(1.0), || scrape(metrics, "closed")).await;
+    run(&rig.shell, "tidewater operator submit reopen.json", &[]).await;
+    becomes(Some(0.0), || scrape(metrics, "closed")).await;
     assert!(bob.lock(SALT, Amount::whole(69), DAY).await.unwrap().id.serial > lost.serial);
     becomes(Amount::whole(69), || claimed(&bob)).await;
     rig.link_becomes_fresh(true).await;
@@ -314,6 +332,7 @@ async fn a_restored_venue_holds_until_a_statement_is_within_its_limit() {
     let lines = second.end(&rig).await;
     let lost = format!("{} SALT claim on {lien} 100 0 0", ann.key());
     assert_eq!(lines[3..], [lost, "fund SALT pool 0 25 25".to_owned()], "{lines:?}");
+    reopen(&rig, VENUE).await;
     becomes(None, pause).await;
     assert_eq!(claimed(&ann).await, Amount::ZERO);
     persist(|| bob.place(limit(Side::Buy, 1, 99))).await.unwrap();
@@ -367,6 +386,7 @@ async fn a_history_and_feeds_go_on_by_themselves_after_the_venue_is_restored() {
     Repairing::begin(&rig, 0).await.end(&rig).await;
     let fills = rig.shell.json(&format!("fills --limit 1 --account {}", ann.key())).await;
     assert_eq!(fills[0]["event"]["fill"]["size"], "1", "the limit counts only fills that stand");
+    reopen(&rig, VENUE).await;
     trade(&ann, &bob, limit(Side::Sell, 3, 100)).await;
     assert_eq!(lines().await, ["fill 1", "undone_fill 2", "fill -3"]);
 
@@ -468,6 +488,13 @@ async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
     let rig = Rig::start().await;
     let (ann, lien) = rig.margined("ann", 100).await;
     rig.funded("ann", 900).await;
+    let key = SecretKey::from_phrase("keeper").public();
+    let terms = KeeperTerms { key, budget: Amount::whole(1), life: DAY, lien_life_max: DAY };
+    ann.approve_keeper(SALT, terms).await.unwrap();
+    let keepers = async |it: &client::Trader| {
+        let home = it.client().ledger(SALTMARSH).unwrap();
+        home.holdings(it.key()).await.unwrap().value.keepers.len()
+    };
     back_up(&rig, SALTMARSH).await;
     let real = &rig.client.deployment().ledgers[1].replicas[0].peer_address;
     let plan =
@@ -487,8 +514,12 @@ async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
 
     let spare = cluster::read_deployment(&rig.shell.path().join("rehearsal.toml")).unwrap();
     let copy = client::Client::new(Host::real(), spare).trader(SecretKey::from_phrase("ann"));
-    copy.top_up(lien, Amount::whole(900), None).await.unwrap();
-    assert_eq!([free(&copy).await, free(&ann).await], [0, 900].map(Amount::whole));
+    assert_eq!(
+        copy.top_up(lien, Amount::whole(900), None).await.unwrap_err(),
+        Refusal::CLOSED.into()
+    );
+    copy.revoke_keeper(SALT).await.unwrap();
+    assert_eq!([keepers(&copy).await, keepers(&ann).await], [0, 1]);
     ann.top_up(lien, Amount::whole(1), None).await.unwrap();
     becomes(Amount::whole(101), || claimed(&ann)).await;
     assert_eq!(rig.ledger(SALTMARSH).overview().await.unwrap().value.restores, []);

@@ -6,7 +6,7 @@ use client::{Client, Trader};
 use host::Host;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::disasters::{Repairing, back_up, destroy_disks, reopen, restore_and_start};
 use super::founding::{Service, unused_host};
 use super::*;
 use crate::gateway::silence::reach;
@@ -237,18 +237,13 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     restore_and_start(rig, VENUE).await;
     becomes(true, async || findings(shell, "").await.contains(&"ledger_forgotten".into())).await;
     Repairing::begin(rig, 0).await.end(rig).await;
-    let release = || persist(|| bob.release(bobs, Some(Amount::whole(1))));
-    assert_eq!(release().await.unwrap_err().code(), "awaiting_repair");
-    let awaited = shell.text("operator shortfalls").await;
-    assert!(awaited.contains("forgotten payouts on mossgate"), "{awaited}");
-    // An honest relay would soon freeze the new link, with a checkpoint that contradicts it.
-    rig.cluster.stop([RELAY]).await;
-    let mut section = runbook("Add a forgotten ledger again");
-    enact(rig, VENUE, section.next(), &[]).await;
-    let too_soon = attempt(shell, &list_again, &[]).await.unwrap_err();
-    assert!(too_soon.contains("suspend the link first"), "{too_soon}");
-    enact(rig, VENUE, section.next(), &[]).await;
-    rig.cluster.start(RELAY).unwrap();
+    let release = || bob.release(bobs, Some(Amount::whole(1)));
+    assert_eq!(release().await.unwrap_err(), Refusal::CLOSED.into());
+    convene(rig, VENUE);
+    run(shell, &format!("{PROPOSE} --ledger tidewater reopen"), &[]).await;
+    let too_soon = sign_and_submit(rig).await.unwrap_err();
+    assert!(too_soon.contains("the venue has forgotten mossgate"), "{too_soon}");
+    enact(rig, VENUE, runbook("Add a forgotten ledger again").next(), &[]).await;
     let misnumbered = attempt(shell, &list_fern, &[]).await.unwrap_err();
     assert!(misnumbered.contains("mossgate holds MOSS as asset 1"), "{misnumbered}");
     enact(rig, VENUE, &list_again, &[]).await;
@@ -272,13 +267,14 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     let account = ann.account().await.unwrap();
     assert_eq!((account.positions, account.margin.cash), (vec![], Usd::whole(4)));
     assert_eq!(free_moss(&ann).await, Amount::whole(400));
+    reopen(rig, VENUE).await;
     becomes(vec!["repair_differences".to_owned()], || findings(shell, "")).await;
-    release().await.unwrap();
+    persist(release).await.unwrap();
     assert_eq!(shell.json("audit").await["violations"], serde_json::json!([]));
 }
 
 #[tokio::test]
-async fn a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_suspended() {
+async fn a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_abandoned() {
     let mut rig = Rig::start().await;
     assert!(rig.verdict().await.is_clean());
     let (rig, shell) = (&rig, &rig.shell);
@@ -288,9 +284,10 @@ async fn a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_suspended() 
     destroy_disks(rig, VENUE);
     restore_and_start(rig, VENUE).await;
     let printed = async |line| String::from_utf8(shell.run(line).await.stdout).unwrap();
-    becomes(true, async || printed("doctor").await.contains("`suspend-link saltmarsh`")).await;
+    becomes(true, async || printed("doctor").await.contains("`reopen --abandon saltmarsh`")).await;
     shell.fails("status", 1, "unhealthy").await;
-    rig.operate(VENUE, Operation::SuspendLink { peer: SALTMARSH }).await.unwrap();
+    enact(rig, VENUE, &format!("{PROPOSE} --ledger tidewater reopen --abandon saltmarsh"), &[])
+        .await;
     becomes(true, async || shell.run("status").await.status.success()).await;
     assert_eq!(rig.client.venue().risk().await.unwrap().value.pause, None);
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::disasters::{Repairing, back_up, destroy_disks, reopen, restore_and_start};
 use super::*;
 
 #[tokio::test]
@@ -30,6 +30,7 @@ async fn a_shortfall_stops_withdrawals_until_it_is_charged_or_accepted() {
     let is_found =
         async || findings(&rig.shell, "").await.contains(&"repair_shortfalls".to_owned());
     becomes(true, is_found).await;
+    reopen(&rig, VENUE).await;
     let release = || persist(|| loser.release(losers_lien, Some(Amount::whole(1))));
     assert_eq!(release().await.unwrap_err().code(), "awaiting_repair");
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::process::Child;
 
 use super::backups::{flip_a_bit_of, last_of};
-use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::disasters::{Repairing, back_up, destroy_disks, reopen, restore_and_start};
 use super::founding::{Service, unused_host};
 use super::*;
 use crate::gateway::web::scrape;
@@ -148,6 +148,7 @@ async fn a_venue_that_loses_all_five_replicas_under_load_is_restored_from_its_st
     assert!(ann.account().await.unwrap().positions[0].size >= Size::whole(safe));
 
     Repairing::begin(rig, 1_000).await.end(rig).await;
+    reopen(rig, VENUE).await;
     becomes(None, pause).await;
     rig.link_becomes_fresh(true).await;
     persist(|| bob.place(limit(Side::Buy, 1, 99))).await.unwrap();

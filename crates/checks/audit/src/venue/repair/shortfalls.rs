@@ -31,7 +31,7 @@ pub struct Shortfalls {
     changed: Option<BTreeSet<Key>>,
     /// Whether the venue has been restored, and has run no half of a repair since.
     awaits_half: bool,
-    /// The ledgers that the first such half counted, and that have made no statement since.
+    /// The ledgers that the first such half counted, or from version 6 that were abandoned, and that have made no statement since.
     unrepaired: BTreeSet<LedgerId>,
     /// Whether it is known that no restore or statement has followed the founding or the last acceptance.
     are_ruled_out: bool,
@@ -131,8 +131,18 @@ impl Venue {
         let shortfalls = &mut self.repairs.shortfalls;
         if let Some(Event::Restored { .. }) = block.record.effects.events.first() {
             shortfalls.are_ruled_out = false;
-            shortfalls.awaits_half = self.version >= Change::RestoresAwaitEveryLedger.since();
+            shortfalls.awaits_half = self.version == Change::RestoresAwaitEveryLedger.since();
         }
+        for operation in block.operations() {
+            if let Operation::Reopen { abandoned, .. } = operation {
+                let events = &block.record.effects.events;
+                let is_suspended = |id: &&LedgerId| {
+                    events.contains(&Event::Frozen { peer: **id, cause: FreezeCause::Suspended })
+                };
+                shortfalls.unrepaired.extend(abandoned.iter().filter(is_suspended));
+            }
+        }
+        shortfalls.awaits_half &= self.version < Change::ClosedUntilReopened.since();
         if shortfalls.awaits_half
             && let Some(count) =
                 block.accepted.iter().find_map(|it| it.0.command.action.ledger_count())
