@@ -12,5 +12,5 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_suspended` in `tidewater`, and
+**Test:** `a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_abandoned` in `tidewater`, and
 `a_gone_ledgers_link_is_named_while_it_keeps_a_restored_venue_paused` in `doctor`.

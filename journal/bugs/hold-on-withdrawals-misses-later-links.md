@@ -25,7 +25,9 @@ deployment file. It holds withdrawals for each that it has no link with, and acc
 
 **Cost.** A restored venue of version 5 refuses a half from 0.3.0's `propose`. A forgotten ledger that is off for good must still be added again.
 
-**What remains.** If the files of the proposer, every signer and the submitter all lack the ledger, the hold begins only once it is added and suspended.
+**Since version 6,** the count is in the proposal that [reopens](../closed-until-reopened.md) the venue, and the hold is for the links that it abandons.
+
+**What remains.** If the files of the proposer, every signer and the submitter all lack the ledger, the venue opens without it.
 
 **Test.** `nothing_leaves_before_a_forgotten_ledger_is_added_again`, `no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided`,
 `an_activation_in_the_middle_of_the_repairs_holds_withdrawals`, and on real processes `a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizures_back`.

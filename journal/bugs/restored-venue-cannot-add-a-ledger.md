@@ -1,4 +1,4 @@
-# A restored venue cannot add a ledger once its others are off
+# A restored venue could not add a ledger once its others were off
 
 **Found by:** an independent test of the operators' tools.
 
@@ -6,6 +6,6 @@
 
 **Cause:** Adding a ledger takes the venue's keys from an open link, and only a repair counts forgotten ledgers.
 
-**Fix:** None was tried.
+**Fix:** From version 6, a [closed](../closed-until-reopened.md) venue adds a ledger with a frozen link, which needs no sound keys. Reopening counts the ledgers, and shortfalls are accepted only after it.
 
-**Test:** None.
+**Test:** `a_venue_adds_a_forgotten_ledger_with_all_its_links_frozen_and_cannot_reopen_without_it`.

@@ -8,7 +8,7 @@ use wire::*;
 use crate::commands::Accepted;
 use crate::report::{Findings, require};
 
-/// One ledger's last restore, if the audit saw it and every block since.
+/// One ledger's last restore, as far as the audit has seen every block since it or since an export.
 #[derive(Default)]
 pub struct Closed {
     last_block: u64,
@@ -19,6 +19,17 @@ pub struct Closed {
 }
 
 impl Closed {
+    /// An exported state does not say whether its ledger is closed, but one that was just restored is.
+    pub fn import(at: BlockInfo, overview: &LedgerView) -> Self {
+        let unrepaired = overview.links.iter().filter(|it| it.frozen.is_some() || it.restating);
+        Self {
+            last_block: at.number,
+            old_deadlines: overview.restores.last().map_or(Stamp(0), |it| it.stamp.after(DEADLINE_MAX)),
+            is_closed: false,
+            unrepaired: unrepaired.map(|it| it.peer).collect(),
+        }
+    }
+
     pub fn follow(&mut self, record: &Record, accepted: &[Accepted], out: &mut Findings) {
         if self.last_block != record.effects.previous {
             *self = Self::default();

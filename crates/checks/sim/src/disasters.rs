@@ -40,7 +40,7 @@ impl Disasters {
             random: Random::from_seed(setup.seed),
             storm: setup.storm,
             reopens_at: Duration::ZERO,
-            sleeps: setup.seed % 9 != 0,
+            sleeps: !setup.seed.is_multiple_of(9),
             ledgers: setup.deployment.ledgers.len() as u64,
             next_at: Duration::MAX,
             backup: None,

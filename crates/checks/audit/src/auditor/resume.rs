@@ -8,6 +8,7 @@ use wire::*;
 use super::{ANY_ECHO, Auditor, Followed, Membership};
 use crate::bounds::Knowledge;
 use crate::chain::Chain;
+use crate::closed::Closed;
 use crate::commands::Commands;
 use crate::money::Money;
 use crate::{Check, Moment};
@@ -127,6 +128,7 @@ impl Auditor {
 
     fn import_overview(&mut self, id: LedgerId, at: BlockInfo, overview: &LedgerView) {
         self.ledgers[id.index()].signers.import(overview);
+        self.closed.insert(id, Closed::import(at, overview));
         overview.links.iter().for_each(|link| self.learn_keys(link.peer, link.peer_keys));
         for peer in self.ledgers[1..].iter_mut().filter(|_| id == LedgerId::VENUE) {
             let link = overview.links.iter().find(|link| link.peer == peer.chain.ledger());

@@ -490,7 +490,7 @@ async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
     rig.funded("ann", 900).await;
     let key = SecretKey::from_phrase("keeper").public();
     let terms = KeeperTerms { key, budget: Amount::whole(1), life: DAY, lien_life_max: DAY };
-    ann.approve_keeper(SALT, terms).await.unwrap();
+    ann.approve_keeper(SALT, Some(terms)).await.unwrap();
     let keepers = async |it: &client::Trader| {
         let home = it.client().ledger(SALTMARSH).unwrap();
         home.holdings(it.key()).await.unwrap().value.keepers.len()
@@ -518,7 +518,7 @@ async fn a_rehearsal_runs_beside_the_real_ledger_and_leaves_it_alone() {
         copy.top_up(lien, Amount::whole(900), None).await.unwrap_err(),
         Refusal::CLOSED.into()
     );
-    copy.revoke_keeper(SALT).await.unwrap();
+    copy.revoke_keeper(SALTMARSH, SALT).await.unwrap();
     assert_eq!([keepers(&copy).await, keepers(&ann).await], [0, 1]);
     ann.top_up(lien, Amount::whole(1), None).await.unwrap();
     becomes(Amount::whole(101), || claimed(&ann)).await;
