@@ -4,8 +4,8 @@ use std::{io, thread};
 
 use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
-    Action, Change, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause,
-    Query, Refusal, Span, Stamp, View,
+    Action, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause, Query,
+    Refusal, Span, Stamp, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -67,14 +67,12 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
-        self.shared.version = context.version;
         self.expect_work(context, inbox, commands);
         self.events.append(&mut context.events);
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
-        let stops_waited =
-            !self.shared.permits().rely_on_links && self.shared.has(Change::OutagesNeedAgreement);
+        let stops_waited = !self.shared.permits().rely_on_links;
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -119,7 +117,6 @@ impl Rules for Venue {
     }
 
     fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
-        self.shared.version = context.version;
         self.read_clocks(context, commands)
     }
 
@@ -129,6 +126,20 @@ impl Rules for Venue {
 
     fn holders(&self) -> Vec<wire::Key> {
         self.traders.accounts.keys().collect()
+    }
+
+    fn reporters(&self) -> Vec<Key> {
+        self.shared.terms.reporters.clone()
+    }
+
+    fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<ledger::Trader> {
+        let account = account.unwrap_or(signer);
+        self.family_trader(signer, account).or_else(|| self.lone_trader(signer, account))
+    }
+
+    fn warm_traders(&self, keys: &[Key]) {
+        let accounts = &self.traders.accounts;
+        accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));
     }
 
     fn read(&mut self, context: Context, query: &Query) -> Reading<Self> {
@@ -168,6 +179,11 @@ impl Rules for Venue {
 
     fn prepare(&mut self) {
         self.traders.arm_all(&self.shared);
+    }
+
+    fn drop_indexes(&mut self) {
+        self.books.drop_indexes();
+        self.treasury.repairs.all_totals().for_each(|totals| totals.drop_index());
     }
 
     fn counted_rows(&self) -> u32 {
