@@ -40,7 +40,7 @@ impl Shared {
 
     fn follow_reports_since_restore(&mut self, context: &Context) {
         let (Some(age), assets) = (context.since_restore, &self.listings.assets) else { return };
-        if context.begins_hold() {
+        if context.restored {
             self.unreported_since_restore = assets.iter().map(|it| it.terms.id).collect();
         }
         self.unreported_since_restore
@@ -92,12 +92,13 @@ impl Venue {
             self.reporting.moved = self.shared.now;
         }
         self.shared.follow_reports_since_restore(context);
-        if self.shared.pause.is_none() {
+        if self.shared.pause.is_none() || self.shared.is_closed() {
             self.move_prices(context);
         }
         self.assess_prices(context);
     }
 
+    /// A closed venue takes only the first price of an asset, without which its link cannot be repaired.
     fn move_prices(&mut self, context: &mut Context) {
         let (mut markets, mut assets, mut moves) = (vec![], vec![], Moves::default());
         let Shared { now, terms, listings, old_prices, .. } = &self.shared;
@@ -110,7 +111,8 @@ impl Venue {
         };
         let must_wait = old_prices.must_wait(listings, *now, terms.price_age_max, could_save);
         let waits = |of| must_wait && self.shared.old_prices.contains(of);
-        for market in &mut self.shared.listings.markets {
+        let is_closed = self.shared.is_closed();
+        for market in self.shared.listings.markets.iter_mut().filter(|_| !is_closed) {
             if market.status != MarketStatus::Delisted
                 && waits(Priced::Market { market: market.terms.id })
             {
@@ -133,7 +135,9 @@ impl Venue {
                 .drift(value_ceil(magnitude(self.books[id].open_interest), gap(old, price)));
         }
         for asset in &mut self.shared.listings.assets {
-            if waits(Priced::Asset { asset: asset.terms.id }) {
+            if waits(Priced::Asset { asset: asset.terms.id })
+                || is_closed && asset.pricing.known_price().is_some()
+            {
                 continue;
             }
             let Some(old) = asset.pricing.advance() else { continue };

@@ -1,7 +1,8 @@
 //! The one test for whether money may move.
 //!
 //! While the venue is paused, marks stand still, nothing fills, and nothing is released or paid out.
-//! Reports, proven messages and cancels go on, and in a sweep so do seizures.
+//! Reports, proven messages and cancels go on, and in a sweep so do seizures. A restored venue is
+//! paused for as long as its ledger is closed.
 
 use ledger::Context;
 use wire::{Event, Pause, Refusal};
@@ -10,6 +11,12 @@ use crate::Venue;
 use crate::parts::Shared;
 
 impl Shared {
+    /// Whether the venue was restored, and has not been reopened.
+    #[inline]
+    pub(crate) fn is_closed(&self) -> bool {
+        self.pause == Some(Pause::Restored)
+    }
+
     #[inline]
     pub(crate) fn require_running(&self) -> Result<(), Refusal> {
         match self.pause {
@@ -38,7 +45,7 @@ impl Venue {
     }
 
     fn cause_for_pause(&self, context: &Context) -> Option<Pause> {
-        if context.held {
+        if context.closed {
             Some(Pause::Restored)
         } else if self.shared.current_move.is_unfinished {
             Some(Pause::Sweep)

@@ -14,7 +14,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{
-    CHARGES_MAX, CashReason, Charge, Event, Height, Key, LedgerId, PAGE_MAX, Refusal, Shortfall,
+    CHARGES_MAX, CashReason, Charge, Height, Key, LedgerId, PAGE_MAX, Refusal, Shortfall,
     ShortfallPage, Usd,
 };
 
@@ -35,7 +35,7 @@ pub(crate) struct Shortfalls {
     /// What repairs and charges took from each account, less what others have been charged for it.
     recorded: Sorted<Key, Usd>,
     last_checked: Option<Key>,
-    /// The ledgers with no statement since the venue was restored, even those that it has forgotten.
+    /// The ledgers that the venue was reopened without, until their statements come.
     /// Cash may have been paid there already.
     unrepaired: Vec<LedgerId>,
 }
@@ -61,9 +61,11 @@ impl Shortfalls {
         self.recorded.range((last.map_or(Unbounded, Excluded), Unbounded)).map(|(key, _)| *key)
     }
 
-    fn await_statement(&mut self, ledger: LedgerId) {
-        if !self.unrepaired.contains(&ledger) {
-            self.unrepaired.push(ledger);
+    pub fn await_statements(&mut self, abandoned: &[LedgerId]) {
+        for ledger in abandoned {
+            if !self.unrepaired.contains(ledger) {
+                self.unrepaired.push(*ledger);
+            }
         }
     }
 
@@ -151,22 +153,6 @@ impl Custody<'_> {
         }
     }
 
-    /// Notes each link on which a restored venue may have forgotten payouts. One that freezes before it
-    /// is ever heard may be of a ledger that the backup lacked.
-    fn note_unrepaired(&mut self, context: &Context) {
-        for ledger in self.shared.links.ledgers().filter(|it| context.require_open(*it).is_err()) {
-            let freezes = |it: &Event| matches!(it, Event::Frozen { peer, .. } if *peer == ledger);
-            let is_forgotten = self.shared.links.bound(ledger).upper.is_none()
-                && context.events.iter().any(freezes);
-            if (context.held || is_forgotten) && !self.has_left(ledger) {
-                self.treasury.shortfalls.await_statement(ledger);
-            }
-        }
-        for &ledger in &context.forgotten_ledgers {
-            self.treasury.shortfalls.await_statement(ledger);
-        }
-    }
-
     /// Ends the shortfalls that are now covered, as by a new lock.
     fn end_covered_shortfalls(&mut self, context: &Context) {
         let (mut last, mut left) = (self.treasury.shortfalls.last_checked, CHECKED_PER_BLOCK);
@@ -219,12 +205,6 @@ impl Custody<'_> {
         }
     }
 
-    /// Whether a ledger is retired, with nothing there to pay out.
-    fn has_left(&self, ledger: LedgerId) -> bool {
-        let mut own = self.treasury.listed(self.shared).filter(|(it, _)| it.terms.ledger == ledger);
-        self.shared.links.bound(ledger).is_retired() && own.all(|(_, totals)| totals.held() == 0)
-    }
-
     fn uncovered(&self, context: &Context, account: Key) -> Usd {
         self.traders.uncovered(context, self.shared, account)
     }
@@ -233,9 +213,6 @@ impl Custody<'_> {
 impl Venue {
     /// Works out what holds up withdrawals. A pause keeps prices out of force, so it ends no shortfall.
     pub(crate) fn update_shortfalls(&mut self, context: &Context) {
-        if context.since_restore.is_some() {
-            self.custody().note_unrepaired(context);
-        }
         if self.shared.pause.is_none() {
             self.custody().end_covered_shortfalls(context);
         }
@@ -274,6 +251,7 @@ impl Venue {
     ) -> Result<(), Refusal> {
         self.shared.require_running()?;
         Refusal::unless(!self.treasury.shortfalls.is_empty(), "there is no shortfall to accept")?;
+        // A state that was converted from version 5 may await a ledger that it has no link with.
         for &ledger in &self.treasury.shortfalls.unrepaired {
             let cause = format_args!("the venue has forgotten ledger {ledger}; add it again first");
             Refusal::unless(context.peer(ledger).is_some(), cause)?;

@@ -302,8 +302,8 @@ impl Venue {
             self.grow();
         }
         self.treasury.repairs.begin(context);
-        let was_held = self.shared.pause == Some(Pause::Restored);
-        self.shared.links.advance(context, elapsed, was_held, &self.reporting.clocks);
+        self.treasury.shortfalls.await_statements(&context.abandoned);
+        self.shared.links.advance(context, elapsed, self.shared.is_closed(), &self.reporting.clocks);
         self.shared.forget_prices_after_outage(elapsed);
         self.reporting.follow_term(&context.block, context.downtime);
         if context.downtime != Downtime::Measured {
@@ -333,7 +333,7 @@ impl Venue {
 
     /// Whether nobody could trade in the time since the last block, which then costs no funding.
     fn was_stopped(&self, context: &Context, elapsed: Span) -> bool {
-        context.held || self.shared.links.is_jump(elapsed)
+        context.closed || self.shared.links.is_jump(elapsed)
     }
 
     /// The background work that a pause holds up.

@@ -160,7 +160,7 @@ impl Custody<'_> {
         budget: &mut Budget,
     ) {
         let fund = &self.reckon();
-        if context.held || self.shared.current_move.is_unfinished {
+        if context.closed || self.shared.current_move.is_unfinished {
             return;
         }
         let awaits_prices = prices == GainPrices::Awaited;

@@ -26,14 +26,14 @@ pub(super) struct AwaitedLinks {
 pub(crate) struct AwaitedPrices(Sorted<Priced, Span>);
 
 impl AwaitedLinks {
-    /// Follows one link into a block that comes `elapsed` after the last. The end of a restore's
-    /// hold counts as an interruption of every link, since a repaired one needs a new echo.
+    /// Follows one link into a block that comes `elapsed` after the last. Reopening a restored
+    /// venue counts as an interruption of every link, since a repaired one needs a new echo.
     /// `way_back` is what its relays may need to reach a new leader.
     pub fn follow(
         &mut self,
         context: &Context,
         peer: &Peer,
-        (was_fresh, was_held): (bool, bool),
+        (was_fresh, was_closed): (bool, bool),
         elapsed: Span,
         (stale_after, way_back): (Span, Span),
         limits: Limits,
@@ -43,7 +43,7 @@ impl AwaitedLinks {
         let is_late = was_dark && staleness.starts_late_wait(context.interrupted, elapsed);
         let allowed = self.allowed.remove(&peer.ledger).unwrap_or_default().0;
         let left = match context.interrupted {
-            _ if was_held && !context.held && !peer.bound.is_retired() => stale_after.0,
+            _ if was_closed && !context.closed && !peer.bound.is_retired() => stale_after.0,
             true if was_fresh => stale_after.0 + way_back.0,
             _ if is_late => stale_after.min(limits.extra).0,
             // Renewing this would let a dead link make the wait endless.

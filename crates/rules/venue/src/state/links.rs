@@ -91,21 +91,21 @@ impl Links {
         self.links.resize(collateral_ledgers, Link::default());
     }
 
-    /// Takes the bounds of a block that comes `elapsed` after the last. A restored venue's hold
+    /// Takes the bounds of a block that comes `elapsed` after the last. The time for which a venue is closed
     /// counts as part of its outage, so the grace runs only from the end of that.
     pub fn advance(
         &mut self,
         context: &mut Context,
         elapsed: Span,
-        was_held: bool,
+        was_closed: bool,
         clocks: &Clocks,
     ) {
-        let (was_down, wait) = (was_held || self.is_jump(elapsed), self.full_outage_wait());
+        let (was_down, wait) = (was_closed || self.is_jump(elapsed), self.full_outage_wait());
         self.timing = clocks.timing(wait);
         for peer in &context.peers {
             let bound = peer.bound;
             let times = (self.protocol.stale_after, self.way_back(peer.ledger));
-            let before = (self.bound(peer.ledger).fresh, was_held);
+            let before = (self.bound(peer.ledger).fresh, was_closed);
             self.awaited.follow(context, peer, before, elapsed, times, self.stale_limits());
             self.awaited.await_answer(peer, was_down, elapsed, wait);
             let link = &mut self.links[peer.ledger.index() - 1];
@@ -117,7 +117,7 @@ impl Links {
         let window = self.protocol.seizure_window.0;
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
         // Short outages do not renew the wait, or a series of them could put off lapses for ever.
-        let is_short = !was_held && elapsed < wait;
+        let is_short = !was_closed && elapsed < wait;
         self.outage_wait = match was_down {
             true if is_short && self.follows_outage() => self.outage_wait,
             true => wait,

@@ -263,6 +263,9 @@ impl<'a, 'b> Admission<'a, 'b> {
         command: &[Instruction],
     ) -> Answer {
         self.owner.fire_switch_if_due(self.context);
+        if self.context.closed && !instruction.cancels() {
+            return Err(Refusal::CLOSED.into());
+        }
         self.sender = self.sender_for(signer);
         match *instruction {
             Instruction::Place { order } => self.place(signer, order, Tags::default()),

@@ -248,9 +248,47 @@ impl World {
         self.repair_venue(cash_max);
     }
 
+    /// Repairs the link, and then reopens what that lets it.
     pub fn repair(&mut self, cash_max: i128) {
+        self.repair_link(cash_max);
+        self.reopen();
+    }
+
+    /// Runs a whole repair, and leaves a restored ledger closed.
+    pub fn repair_link(&mut self, cash_max: i128) {
         self.begin_repair(cash_max);
         self.relay();
+    }
+
+    /// Waits, with the relay running, until no command from before a restore can run.
+    pub fn outlast_old_commands(&mut self) {
+        while self.venue.wait_to_reopen().max(self.home.wait_to_reopen()) > Some(Span(0)) {
+            self.pass(Span::seconds(1));
+            self.carry_to_home();
+            self.carry_to_venue();
+        }
+    }
+
+    /// Reopens each restored ledger that has nothing left to repair.
+    pub fn reopen(&mut self) {
+        let is_ready = |it: Option<Reopening>| it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation);
+        let ready = [self.venue.reopening(), self.home.reopening()].map(is_ready);
+        if ready == [false; 2] {
+            return;
+        }
+        self.outlast_old_commands();
+        if ready[0] {
+            self.operate_venue(self.venue.plan_reopening(&[])).unwrap();
+        }
+        if ready[1] {
+            self.home.operate(self.home.plan_reopening(&[])).unwrap();
+        }
+        self.relay();
+    }
+
+    pub fn reopen_venue_without(&mut self, abandoned: &[LedgerId]) -> Outcome {
+        self.outlast_old_commands();
+        self.operate_venue(self.venue.plan_reopening(abandoned))
     }
 
     /// Why the venue and the collateral ledger have frozen their ends.
