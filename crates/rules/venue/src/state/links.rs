@@ -91,8 +91,8 @@ impl Links {
         self.links.resize(collateral_ledgers, Link::default());
     }
 
-    /// Takes the bounds of a block that comes `elapsed` after the last. The time for which a venue is closed
-    /// counts as part of its outage, so the grace runs only from the end of that.
+    /// Takes the bounds of a block that comes `elapsed` after the last. The time for which a restored
+    /// venue is closed counts as part of its outage, so the grace runs only from its reopening.
     pub fn advance(
         &mut self,
         context: &mut Context,
