@@ -17,4 +17,4 @@ Clocks that go back by too little to show are caught in version 4, [by the repor
 **What failed on the way.** For a while the audit and the checker compared the real height with the bound and not with its estimate, so they could not fail after such an outage. An independent reader noticed.
 
 **Test.** `the_bound_holds_if_a_venue_is_restored_while_its_clocks_go_back` in the ledger crate, `the_time_before_a_restore_never_counts_as_measured` in the replica crate, and
-`a_restored_venue_keeps_its_claims_until_the_repair_however_long_that_takes` and `a_link_that_is_suspended_instead_has_half_a_window_after_the_hold` in the venue crate.
+`a_restored_venue_keeps_its_claims_until_the_repair_however_long_that_takes` and `a_link_that_is_abandoned_has_half_a_window_after_the_reopening` in the venue crate.

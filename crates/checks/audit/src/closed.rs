@@ -24,7 +24,10 @@ impl Closed {
         let unrepaired = overview.links.iter().filter(|it| it.frozen.is_some() || it.restating);
         Self {
             last_block: at.number,
-            old_deadlines: overview.restores.last().map_or(Stamp(0), |it| it.stamp.after(DEADLINE_MAX)),
+            old_deadlines: overview
+                .restores
+                .last()
+                .map_or(Stamp(0), |it| it.stamp.after(DEADLINE_MAX)),
             is_closed: false,
             unrepaired: unrepaired.map(|it| it.peer).collect(),
         }

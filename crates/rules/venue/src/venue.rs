@@ -303,7 +303,12 @@ impl Venue {
         }
         self.treasury.repairs.begin(context);
         self.treasury.shortfalls.await_statements(&context.abandoned);
-        self.shared.links.advance(context, elapsed, self.shared.is_closed(), &self.reporting.clocks);
+        self.shared.links.advance(
+            context,
+            elapsed,
+            self.shared.is_closed(),
+            &self.reporting.clocks,
+        );
         self.shared.forget_prices_after_outage(elapsed);
         self.reporting.follow_term(&context.block, context.downtime);
         if context.downtime != Downtime::Measured {

@@ -229,7 +229,46 @@ impl World {
         ]
     }
 
+    /// Repairs a link, and then reopens each restored ledger that has nothing left to repair.
     pub fn repair(&mut self, ledger: LedgerId, cash_max: Usd) {
+        self.repair_link(ledger, cash_max);
+        self.reopen();
+    }
+
+    pub fn reopen(&mut self) {
+        let is_ready = |it: Option<Reopening>| {
+            it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation)
+        };
+        for place in 0..self.collateral.len() {
+            if is_ready(self.collateral[place].reopening()) {
+                self.outlast_old_commands();
+                let home = &self.collateral[place];
+                self.operate(home.id(), home.plan_reopening(&[])).unwrap();
+            }
+        }
+        if is_ready(self.venue.reopening()) {
+            self.reopen_venue_without(&[]);
+        }
+    }
+
+    pub fn reopen_venue_without(&mut self, abandoned: &[LedgerId]) {
+        self.outlast_old_commands();
+        self.operate(VENUE, self.venue.plan_reopening(abandoned)).unwrap();
+        self.pass(4);
+    }
+
+    /// Waits until no command from before a restore can run.
+    pub fn outlast_old_commands(&mut self) {
+        let waits = |it: &Self| {
+            let homes = it.collateral.iter().map(Solo::wait_to_reopen);
+            homes.chain([it.venue.wait_to_reopen()]).any(|wait| wait > Some(Span(0)))
+        };
+        while waits(self) {
+            self.pass(1);
+        }
+    }
+
+    pub fn repair_link(&mut self, ledger: LedgerId, cash_max: Usd) {
         for (ledger, half) in self.plan_repair(ledger, cash_max) {
             self.operate(ledger, half).unwrap();
         }

@@ -101,7 +101,7 @@ pub struct Desk {
     /// How much further their upper bounds have run on.
     pub uncounted: Span,
     /// Whether they say that its links are yet to be repaired after that.
-    pub held: bool,
+    pub closed: bool,
     /// How long the collateral ledgers turn out to have been stopped for.
     pub stalled: Span,
     /// How many heights ago each fresh link's echo set out.
@@ -159,7 +159,7 @@ impl Desk {
             downtime: Downtime::Measured,
             unmeasured: false,
             uncounted: Span(0),
-            held: false,
+            closed: false,
             stalled: Span(0),
             lag: 0,
             peers: deployment.peers_of(LedgerId::VENUE).map(peer).collect(),
@@ -205,7 +205,7 @@ impl Desk {
             restored: self.restored,
             interrupted: self.interrupted,
             downtime: self.downtime,
-            held: self.held,
+            closed: self.closed,
             peers: self.peers.clone(),
             ..Context::default()
         }

@@ -457,10 +457,10 @@ fn the_end_of_a_hold_waits_for_the_first_echoes() {
     let mut desk = long_over_a_book();
     let trigger = Some(Trigger::Stop { mark: n("96.5") });
     desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") }).unwrap();
-    (desk.held, desk.marks[0]) = (true, n("96"));
+    (desk.closed, desk.marks[0]) = (true, n("96"));
     fail_over(&mut desk, minutes(1));
     desk.wait(minutes(1));
-    desk.held = false;
+    desk.closed = false;
     (0..5).for_each(|_| desk.tick());
     assert_eq!(desk.account('M').orders.len(), 20);
     hear_echoes(&mut desk);

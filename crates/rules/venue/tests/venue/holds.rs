@@ -1,4 +1,4 @@
-//! While a restored venue is held, its marks stand still and nothing can fill.
+//! While a restored venue is closed, its marks stand still and nothing can fill.
 
 use wire::Side::Sell;
 use wire::*;
@@ -6,10 +6,10 @@ use wire::*;
 use crate::desk::*;
 use crate::usual::*;
 
-/// `A` is long 100 at a mark of 100, and the venue is held.
+/// `A` is long 100 at a mark of 100, and the venue is closed.
 fn held_long() -> Desk {
     let mut desk = usual().with_long(USD, "10000", "100", DAY);
-    desk.held = true;
+    desk.closed = true;
     desk.block_after(minutes(1), vec![]);
     desk
 }
@@ -21,8 +21,9 @@ fn a_mark_that_the_reporters_have_left_is_old_and_fires_no_stop() {
     desk.wait(Span::seconds(2));
     assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
     let trigger = Some(Trigger::Stop { mark: n("110") });
-    let _ = desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") });
-    desk.held = false;
+    let placed = desk.place('A', NewOrder { trigger, ..market_order(Sell, "100") });
+    assert_eq!(placed.unwrap_err(), Refusal::CLOSED);
+    desk.closed = false;
     desk.tick();
     assert_eq!(desk.btc(), (n("120"), None));
     desk.place('B', limit(Side::Buy, "100", "120")).unwrap();
@@ -34,11 +35,11 @@ fn a_mark_that_the_reporters_have_left_is_old_and_fires_no_stop() {
 fn an_offer_that_nobody_could_take_sets_no_funding() {
     let mut desk = usual().with_long(USD, "10000", "100", DAY);
     desk.place('B', limit(Sell, "100", "97")).unwrap();
-    desk.held = true;
+    desk.closed = true;
     desk.wait(minutes(10));
     desk.run('B', trade([Instruction::CancelAll { market: None }])).unwrap();
     assert_eq!(desk.account('B').orders, []);
-    desk.held = false;
+    desk.closed = false;
     desk.wait(minutes(70));
     assert_eq!(desk.margin('A').balance, n("0"));
 }

@@ -379,7 +379,7 @@ fn only_a_jump_in_what_very_many_hold_is_searched_across_blocks() {
 #[test]
 fn a_restored_venue_moves_no_mark_and_no_money_while_it_is_held() {
     let mut desk = usual().with_thin_long();
-    desk.held = true;
+    desk.closed = true;
     desk.mark("60");
     let old = Event::Doubt { of: Priced::Market { market: BTC }, doubt: Some(Doubt::Old) };
     assert_eq!(desk.events, [Event::Paused { pause: Some(Pause::Restored) }, old]);
@@ -387,7 +387,7 @@ fn a_restored_venue_moves_no_mark_and_no_money_while_it_is_held() {
         (desk.account('S').claims[0].lien, Refusal::Paused { pause: Pause::Restored });
     assert_eq!(desk.release('S', lien, Some("1")), Err(refusal));
     assert!(!desk.venue.has_work());
-    desk.held = false;
+    desk.closed = false;
     desk.tick();
     assert_eq!(desk.trades(), [(Deleverage, n("100"), n("85"))]);
 }

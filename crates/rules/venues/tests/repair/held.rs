@@ -139,6 +139,7 @@ fn a_repair_settles_held_units_only_at_a_sure_price_and_also_after_a_rise() {
         let mut world = with_held_units(Version::CURRENT);
         world.relay();
         world.restore_venue(&world.clone());
+        world.outlast_old_commands();
         world.salt_price = reported;
         world.repair(0);
         assert_eq!((world.account(ANN).held.len(), world.cash(ANN)), (held, usd(cash)));

@@ -28,7 +28,7 @@ impl History {
             2 => _ = world.deposit(whole),
             3 | 4 => _ = world.release(name, lien, whole),
             5 | 6 => _ = world.payout(name, whole.into()),
-            7..=9 if world.is_fresh() && self.lost < 2_000 => {
+            7..=9 if world.is_fresh() && world.risk().pause.is_none() && self.lost < 2_000 => {
                 world.ann_loses();
                 self.lost += 400;
             }

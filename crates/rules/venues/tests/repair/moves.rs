@@ -24,7 +24,7 @@ fn a_claim_whose_renewal_was_lost_stays_under_any_cap() {
         world.relay();
         set_cap(&mut world, cap);
         world.restore_home(&backup);
-        world.repair(0);
+        world.repair_link(0);
         world.assert_sound();
         assert_eq!([ANN, BOB].map(|name| world.claimed(name)), [salt(5_000); 2]);
         assert_eq!((world.risk().positions, world.statement().1.len()), (2, 2));
@@ -44,7 +44,7 @@ fn a_seizure_that_is_reversed_or_forgotten_is_claimed_again_under_any_cap() {
             world.relay();
         }
         world.restore_home(&backup);
-        world.repair(400);
+        world.repair_link(400);
         assert_eq!((world.free(ANN), world.risk().fund_balance), (salt(10_000), usd(2_000)));
         world.seize();
         world.relay();
@@ -69,7 +69,7 @@ fn a_lien_that_was_rolled_over_backs_its_owner_whichever_ledger_forgot() {
         world.relay();
         set_cap(&mut world, 0);
         restore(&mut world, &backup);
-        world.repair(0);
+        world.repair_link(0);
         world.assert_sound();
         assert_eq!(claimed_and_locked(&world, ANN), [salt(5_000); 2]);
     }

@@ -99,13 +99,13 @@ fn a_restored_venue_keeps_its_claims_until_the_repair_however_long_that_takes() 
 }
 
 #[test]
-fn a_link_that_is_suspended_instead_has_half_a_window_after_the_hold() {
+fn a_link_that_is_abandoned_has_half_a_window_after_the_reopening() {
     let mut world = trading();
     let backup = world.clone();
     world.venue.restore(&backup.venue);
     start_again(&mut world, Span::hours(1));
     wait(&mut world, 1_000);
-    world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+    world.reopen_venue_without(&[HOME]).unwrap();
     wait(&mut world, 899);
     assert_eq!(claim_and_positions(&world), (true, 1));
     wait(&mut world, 2);

@@ -26,21 +26,16 @@ fn assert_stays_refused(transfer: Action) {
     let refused = lasting(world.home.sign(&secret(ANN), transfer.clone()), world.home.now.stamp);
     assert_eq!(code(world.home.submit(refused.clone())), "funds_short");
     world.restore_home(&backup);
-    world.repair(0);
-    for second in 0..61 {
-        if second == 30 {
-            let paused = Err(Refusal::Paused { pause: Pause::Restored });
-            assert_eq!(world.at_home(ANN, transfer.clone()), paused);
-        }
+    world.repair_link(0);
+    for _ in 0..62 {
+        _ = world.home.operate(world.home.plan_reopening(&[]));
         assert!(world.home.clone().submit(refused.clone()).is_err(), "the refused transfer ran");
         world.pass(Span::seconds(1));
     }
     world.at_home(ANN, transfer).unwrap();
 }
 
-/// A known issue: the venue cannot tell this order from a new one.
 #[test]
-#[should_panic = "the refused order ran"]
 fn an_order_that_lost_blocks_refused_never_runs() {
     let mut world = World::new();
     let backup = world.clone();
@@ -52,7 +47,29 @@ fn an_order_that_lost_blocks_refused_never_runs() {
     world.block(vec![], vec![refused.clone()]);
     assert_eq!(world.risk().open_orders, 0);
     world.restore_venue(&backup);
-    world.repair(0);
-    world.block(vec![], vec![refused]);
-    assert_eq!(world.risk().open_orders, 0, "the refused order ran");
+    world.repair_link(0);
+    for _ in 0..62 {
+        _ = world.operate_venue(world.venue.plan_reopening(&[]));
+        let mut trial = world.clone();
+        trial.block(vec![], vec![refused.clone()]);
+        assert_eq!(trial.risk().open_orders, 0, "the refused order ran");
+        world.pass(Span::millis(600));
+        world.relay();
+    }
+    world.order(ANN, Side::Buy, 1, 100).unwrap();
+}
+
+#[test]
+fn a_closed_venue_runs_the_cancel_in_a_trade_and_refuses_its_order() {
+    let mut world = World::new();
+    world.order(ANN, Side::Buy, 1, 99).unwrap();
+    world.restore_venue(&world.clone());
+    world.repair_link(0);
+    let kind = OrderKind::PostOnly { price: Price::whole(98) };
+    let order = NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind);
+    let instructions = vec![Instruction::CancelAll { market: None }, Instruction::Place { order }];
+    let done = world.at_venue(ANN, Action::Trade { account: None, instructions });
+    let refused = InstructionResult::Refused { refusal: Refusal::CLOSED };
+    let results = vec![InstructionResult::Cancelled { orders: 1 }, refused];
+    assert_eq!((done, world.risk().open_orders), (Ok(Done::Traded { results }), 0));
 }

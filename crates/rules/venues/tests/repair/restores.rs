@@ -62,7 +62,7 @@ fn a_lien_shorter_than_the_backups_age_gets_credit_after_the_repair() {
     world.pass(Span::hours(5));
     world.relay();
     world.restore_home(&backup);
-    assert_eq!(code(world.lock(ANN, 1_000, Span::hours(2))), "link_frozen");
+    assert_eq!(code(world.lock(ANN, 1_000, Span::hours(2))), "paused");
     world.repair(0);
     let lien = world.lock(ANN, 1_000, Span::hours(2)).unwrap();
     world.relay();
@@ -138,7 +138,7 @@ fn a_seizure_that_a_restored_ledger_forgot_is_owed_again() {
     world.seize();
     world.relay();
     world.restore_home(&backup);
-    world.repair(400);
+    world.repair_link(400);
     world.assert_sound();
     assert_eq!((world.claimed(ANN), world.cash(ANN)), (salt(5_000), usd(-400)));
 }
@@ -160,6 +160,7 @@ fn a_rehearsal_signs_nothing_not_even_a_freeze() {
     let mut world = World::new();
     let mut copy = world.clone();
     copy.restore_home(&world);
+    copy.outlast_old_commands();
     copy.top_up(ANN, ANNS, 900).unwrap();
     copy.suspend_at_home();
     let rotation = Operation::RotateKeys { keys: fixtures::key_set("second", HOME) };
@@ -191,15 +192,16 @@ fn a_rehearsal_refuses_the_repair_that_the_real_ledger_ran() {
 }
 
 #[test]
-fn a_restored_ledger_mints_nothing_until_it_is_repaired() {
+fn a_restored_ledger_mints_nothing_until_it_is_reopened() {
     let mut world = World::new();
     let backup = world.clone();
     world.restore_home(&backup);
     let grants = vec![Grant { to: public(ANN), amount: salt(10) }];
     let mint = Action::Mint { asset: SALT, grants };
     let issuer = key("issuer", HOME, 0);
-    assert_eq!(world.home.run(&issuer, mint.clone()), Err(Refusal::AwaitingRepair));
-    world.repair(0);
+    world.repair_link(0);
+    assert_eq!(world.home.run(&issuer, mint.clone()), Err(Refusal::CLOSED));
+    world.reopen();
     assert_eq!(world.home.run(&issuer, mint), Ok(Done::Accepted));
 }
 
@@ -220,7 +222,7 @@ fn restored_without_a_top_up(deployment: &Deployment) -> World {
 fn a_restored_venue_liquidates_nobody_for_want_of_the_statement() {
     let mut world = restored_without_a_top_up(&terms(1));
     assert_eq!(world.risk().pause, Some(Pause::Restored));
-    assert_eq!(code(world.release(BOB, BOBS, 1)), "link_frozen");
+    assert_eq!(code(world.release(BOB, BOBS, 1)), "paused");
     assert_eq!(world.account(ANN).seizures, []);
 
     world.repair(0);
@@ -230,14 +232,14 @@ fn a_restored_venue_liquidates_nobody_for_want_of_the_statement() {
 }
 
 #[test]
-fn the_hold_lasts_until_every_link_is_restated_or_suspended_and_then_the_grace_begins() {
+fn the_grace_of_an_abandoned_link_begins_when_the_venue_is_reopened() {
     let mut world = restored_without_a_top_up(&terms(2));
     world.repair(0);
     (0..1_000).for_each(|_| world.pass(Span::seconds(1)));
     assert_eq!(world.risk().pause, Some(Pause::Restored));
 
     let other = LedgerId(2);
-    world.operate_venue(Operation::SuspendLink { peer: other }).unwrap();
+    world.reopen_venue_without(&[other]).unwrap();
     assert_eq!(world.risk().pause, None);
     let ended = Event::Grace { ledger: other, running: false };
     (0..899).for_each(|_| world.pass(Span::seconds(1)));
@@ -255,6 +257,7 @@ fn a_lost_top_up_is_listed_even_if_a_later_one_makes_up_for_it() {
         world.relay();
         let (backup, booked) = (if is_lost { earlier } else { world.clone() }, world.claimed(ANN));
         world.restore_home(&backup);
+        world.outlast_old_commands();
         [200, 400].into_iter().for_each(|whole| _ = world.top_up(ANN, ANNS, whole).unwrap());
         world.repair(0);
         world.assert_sound();
@@ -308,20 +311,15 @@ fn the_units_of_a_lost_lien_cannot_leave_while_they_back_new_risk() {
     world.restore_home(&backup);
     let transfer = Action::Transfer { asset: SALT, to: public(ANN), amount: salt(98_000) };
     let mut outcomes = vec![];
-    for _ in 0..50 {
+    for _ in 0..610 {
+        _ = world.home.operate(world.home.plan_reopening(&[VENUE]));
         let mut trial = world.clone();
-        // With a nearer deadline, it would also be refused as one that the lost blocks may have had.
-        let command = trial.home.sign(&secret("donor"), transfer.clone()).command;
-        let deadline = trial.home.now.stamp.after(DEADLINE_MAX);
-        let sent = code(trial.home.submit(Command { deadline, ..command }.sign(&secret("donor"))));
+        let sent = code(trial.at_home("donor", transfer.clone()));
         outcomes.push((sent, code(trial.order("donor", Side::Buy, 1, 100))));
         world.pass(Span::millis(100));
     }
     outcomes.dedup();
-    assert_eq!(
-        outcomes,
-        [("link_stale", "ok"), ("link_stale", "link_stale"), ("ok", "link_stale")]
-    );
+    assert_eq!(outcomes, [("paused", "ok"), ("paused", "link_stale"), ("ok", "link_stale")]);
 }
 
 #[test]

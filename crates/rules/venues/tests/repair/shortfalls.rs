@@ -181,6 +181,7 @@ fn a_proposal_with_one_bad_charge_moves_nothing() {
 #[test]
 fn an_acceptance_from_before_a_repair_does_not_cover_it() {
     let mut world = forgetting(World::new(), by_transfer);
+    world.outlast_old_commands();
     let early =
         world.venue.sign_operation(Operation::AcceptShortfalls { total_max: usd(NO_LIMIT) });
     world.repair(NO_LIMIT);
@@ -308,13 +309,13 @@ fn a_claim_whose_lien_has_expired_hides_no_shortfall() {
 }
 
 #[test]
-fn nothing_leaves_while_a_suspended_link_may_hide_a_forgotten_payout() {
+fn nothing_leaves_while_an_abandoned_link_may_hide_a_forgotten_payout() {
     let mut world = World::of(&terms(2));
     world.ann_loses();
     world.restore_venue(&world.clone());
     world.repair(0);
     assert_eq!(code(accept(&mut world, usd(0))), "paused");
-    world.operate_venue(Operation::SuspendLink { peer: LedgerId(2) }).unwrap();
+    world.reopen_venue_without(&[LedgerId(2)]).unwrap();
     world.reload_venue();
     assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
     accept(&mut world, usd(0)).unwrap();
@@ -352,26 +353,24 @@ fn add_and_suspend_a_ledger(world: &mut World) {
 }
 
 #[test]
-fn nothing_leaves_while_a_ledger_that_was_added_again_is_suspended() {
-    for is_held in [true, false] {
-        let mut world = World::new();
-        world.ann_loses();
-        world.restore_venue(&world.clone());
-        world.begin_repair(0);
-        if !is_held {
-            world.relay();
-        }
-        add_and_suspend_a_ledger(&mut world);
-        world.relay();
-        assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
-        accept(&mut world, usd(0)).unwrap();
-        world.payout(BOB, 400).unwrap();
-    }
+fn the_repair_of_an_abandoned_link_ends_the_hold_on_withdrawals() {
+    let mut world = World::new();
+    world.restore_venue(&world.clone());
+    world.reopen_venue_without(&[HOME]).unwrap();
+    assert_eq!(
+        code(world.clone().operate_venue(Operation::AcceptShortfalls { total_max: usd(0) })),
+        "ok"
+    );
+    world.repair(0);
+    world.release(BOB, BOBS, 1).unwrap();
 }
 
 /// Bob has won $400, and the venue is restored from before the second ledger joined.
 fn with_a_forgotten_ledger() -> World {
-    let mut world = World::new();
+    forgetting_a_ledger(World::new())
+}
+
+fn forgetting_a_ledger(mut world: World) -> World {
     world.ann_loses();
     let backup = world.clone();
     add_and_suspend_a_ledger(&mut world);
@@ -382,12 +381,15 @@ fn with_a_forgotten_ledger() -> World {
 #[test]
 fn nothing_leaves_before_a_forgotten_ledger_is_added_again() {
     let mut world = with_a_forgotten_ledger();
-    world.repair(0);
+    world.repair_link(0);
     world.reload_venue();
-    assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
-    assert_eq!(code(accept(&mut world, usd(NO_LIMIT))), "invalid");
+    assert_eq!(code(world.reopen_venue_without(&[])), "invalid");
+    assert_eq!(code(world.payout(BOB, 400)), "paused");
+    assert_eq!(code(accept(&mut world, usd(NO_LIMIT))), "paused");
 
     add_and_suspend_a_ledger(&mut world);
+    world.reopen_venue_without(&[LedgerId(2)]).unwrap();
+    world.relay();
     assert_eq!(code(world.payout(BOB, 400)), "awaiting_repair");
     accept(&mut world, usd(0)).unwrap();
     world.repair(0);
@@ -400,9 +402,9 @@ fn no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided() {
     let (ledger, info) = (LedgerId(2), Box::new(terms(2).ledgers[2].clone()));
     for seed in 0..40 {
         let (mut world, mut random) = (start.clone(), ChaCha8Rng::seed_from_u64(seed));
-        for _ in 0..12 {
-            match random.random_range(0..10) {
-                0 | 1 => world.repair(0),
+        for _ in 0..16 {
+            match random.random_range(0..13) {
+                0 | 1 => world.repair_link(0),
                 2 => world.begin_repair(0),
                 3 | 4 => {
                     _ = world.operate_venue(Operation::AddLedger { ledger, info: info.clone() })
@@ -410,6 +412,8 @@ fn no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided() {
                 5 => _ = world.operate_venue(Operation::SuspendLink { peer: ledger }),
                 6 => _ = world.operate_venue(Operation::SuspendLink { peer: HOME }),
                 7 => world.restore_venue(&world.clone()),
+                8 => _ = world.reopen_venue_without(&[]),
+                9 | 10 => _ = world.reopen_venue_without(&[HOME, ledger]),
                 _ => {
                     if accept(&mut world, usd(0)).is_ok() && world.venue.ledger.links().len() == 2 {
                         decided += 1;
@@ -430,9 +434,9 @@ fn no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided() {
 #[should_panic = "paid before the ledger was added again"]
 fn nothing_leaves_although_the_operators_have_forgotten_the_ledger_too() {
     let mut world = with_a_forgotten_ledger();
-    world.epoch = 10;
-    world.repair_home();
-    repair_counting(&mut world, 2).unwrap();
+    world.repair_link(0);
+    world.outlast_old_commands();
+    world.operate_venue(Operation::Reopen { ledgers: 2, abandoned: vec![] }).unwrap();
     world.relay();
     assert!(world.payout(BOB, 400).is_err(), "paid before the ledger was added again");
 }
@@ -445,8 +449,8 @@ fn repair_counting(world: &mut World, ledgers: usize) -> Outcome {
 }
 
 #[test]
-fn a_restored_venue_refuses_a_half_that_miscounts_the_ledgers() {
-    let mut world = with_a_forgotten_ledger();
+fn a_restored_venue_of_version_5_refuses_a_half_that_miscounts_the_ledgers() {
+    let mut world = forgetting_a_ledger(World::of_versions(Version::V5, Version::V5));
     for (count, outcome) in [(0, "invalid"), (1, "invalid"), (60_000, "past_limit"), (3, "ok")] {
         assert_eq!(code(repair_counting(&mut world, count)), outcome);
     }
@@ -592,13 +596,21 @@ fn no_history_of_a_family_costs_the_fund_anything_once_its_shortfalls_are_charge
     assert!(charged > 10, "only {charged} were charged");
 }
 
-/// An open bug: `journal/bugs/restored-venue-trades-before-its-last-repair.md`.
 #[test]
-#[should_panic = "it filled an order"]
 fn nothing_fills_before_a_forgotten_ledger_is_added_again() {
-    let mut world = with_a_forgotten_ledger();
-    world.repair(NO_LIMIT);
-    let traded =
-        world.order(BOB, Side::Sell, 1, 100).and_then(|_| world.order(ANN, Side::Buy, 1, 100));
-    assert!(traded.is_err(), "it filled an order");
+    let mut of_version_5 = forgetting_a_ledger(World::of_versions(Version::V5, Version::V5));
+    of_version_5.venue.version = Version::V6;
+    for mut world in [with_a_forgotten_ledger(), of_version_5] {
+        let trade = |world: &mut World| {
+            world.order(BOB, Side::Sell, 1, 100).and_then(|_| world.order(ANN, Side::Buy, 1, 100))
+        };
+        world.repair_link(NO_LIMIT);
+        assert!(world.reopen_venue_without(&[]).is_err());
+        assert_eq!(trade(&mut world), Err(Refusal::CLOSED), "it filled an order");
+        add_and_suspend_a_ledger(&mut world);
+        assert_eq!(trade(&mut world), Err(Refusal::CLOSED), "it filled an order");
+        world.reopen_venue_without(&[LedgerId(2)]).unwrap();
+        world.relay();
+        trade(&mut world).unwrap();
+    }
 }

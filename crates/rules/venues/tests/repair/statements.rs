@@ -93,7 +93,7 @@ fn a_later_repair_discards_an_unfinished_statement() {
     let first = world.home.proofs_for(&world.venue, 0).remove(0);
     world.block(vec![first], vec![]);
     world.restore_home(&backup);
-    world.repair(0);
+    world.repair_link(0);
     world.assert_sound();
     assert_eq!(world.claimed(BOB), salt(6_024));
 }

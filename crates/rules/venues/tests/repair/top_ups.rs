@@ -17,6 +17,10 @@ fn restored(mut world: World, is_lost: bool) -> World {
 }
 
 fn top_up(world: &mut World) {
+    // A closed ledger takes none in its first minute. No relay runs meanwhile.
+    if let Some(wait) = world.home.wait_to_reopen() {
+        world.pass(wait);
+    }
     world.top_up(ANN, ANNS, 500).unwrap();
 }
 

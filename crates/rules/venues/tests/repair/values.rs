@@ -84,7 +84,7 @@ fn a_seizure_that_its_ledger_forgot_costs_one_conversion_fee() {
     let once = pay(&mut world);
     assert!(once.0 < salt(4_600));
     world.restore_home(&backup);
-    world.repair(NO_LIMIT);
+    world.repair_link(NO_LIMIT);
     assert_eq!(pay(&mut world), once);
 }
 
@@ -97,4 +97,27 @@ fn a_move_in_price_after_a_forgotten_seizure_costs_its_owner_nothing() {
     world.restore_venue(&backup);
     world.repair(800);
     assert!(world.cash(ANN) == usd(0), "part of the debt is back");
+}
+
+#[test]
+fn a_closed_venue_takes_the_first_price_of_an_asset_and_no_other() {
+    let mut world = World::new();
+    world.restore_venue(&world.clone());
+    let gold = Asset::volatile(AssetId(1), "GOLD", HOME, public("issuer"));
+    world.operate_venue(Operation::SetAsset { asset: gold.clone() }).unwrap();
+    world.events.clear();
+    (world.mark, world.salt_price) = (101, Price(990_000));
+    let priced = |whole| vec![AssetPrice { asset: gold.id, price: Price::whole(whole) }];
+    for whole in [100, 101] {
+        let report = Action::Report { markets: vec![], assets: priced(whole) };
+        let report = world.venue.sign(&fixtures::key("reporter", VENUE, 0), report);
+        world.block(vec![], vec![report]);
+        world.pass(Span::seconds(1));
+    }
+    let moves = world.events.iter().filter(|it| matches!(it, Event::Prices { .. }));
+    assert_eq!(Vec::from_iter(moves), [&Event::Prices { markets: vec![], assets: priced(100) }]);
+    let Ok(View::RepairPrices(prices)) = world.venue.ledger.query(&Query::RepairPrices) else {
+        panic!()
+    };
+    assert_eq!(prices[1..], priced(101));
 }

@@ -271,7 +271,9 @@ impl World {
 
     /// Reopens each restored ledger that has nothing left to repair.
     pub fn reopen(&mut self) {
-        let is_ready = |it: Option<Reopening>| it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation);
+        let is_ready = |it: Option<Reopening>| {
+            it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation)
+        };
         let ready = [self.venue.reopening(), self.home.reopening()].map(is_ready);
         if ready == [false; 2] {
             return;
