@@ -653,6 +653,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/ledgers/{ledger}/read": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Any query, with its answer signed by a replica
+         * @description The text has `at`, and either the view's `type` and `value`, or an `error`.
+         */
+        post: operations["read"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledgers/{ledger}/repair": {
         parameters: {
             query?: never;
@@ -664,6 +684,23 @@ export interface paths {
         get: operations["last_repair"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/ledgers/{ledger}/replicas": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Which replicas are in service, signed by at least three of them */
+        post: operations["replicas"];
         delete?: never;
         options?: never;
         head?: never;
@@ -1624,7 +1661,9 @@ export interface components {
             request: components["schemas"]["RequestId"];
             signer: components["schemas"]["Key"];
         };
-        CommandResult: components["schemas"]["Accepted"] | components["schemas"]["Problem"];
+        CommandResult: components["schemas"]["Accepted"] | components["schemas"]["SignedAnswer"] | components["schemas"]["Problem"];
+        /** @enum {string} */
+        Consistency: "linearizable" | "committed";
         /** @description Another operator's signature on the same bytes. */
         Cosignature: {
             key: components["schemas"]["Key"];
@@ -2104,6 +2143,8 @@ export interface components {
             id: number;
             /** @description The body of `POST /v1/commands`. */
             signed: components["schemas"]["Signed"];
+            /** @description Whether a replica is to sign its receipt, as with the header `tidewater-signed`. */
+            signed_result?: boolean;
             /** @enum {string} */
             type: "command";
         };
@@ -2498,6 +2539,7 @@ export interface components {
             replica: components["schemas"]["ReplicaInfo"][];
         };
         LedgerSurvey: components["schemas"]["Reading"] & {
+            closed?: components["schemas"]["Reopening"] | null;
             leader?: components["schemas"]["ReplicaId"] | null;
             replicas: components["schemas"]["ReplicaSurvey"][];
             /**
@@ -2857,6 +2899,8 @@ export interface components {
             size: components["schemas"]["Size"];
             trigger?: components["schemas"]["Trigger"] | null;
         };
+        /** @description Random bytes that are new for each read, so that no earlier answer can pass for its own. */
+        Nonce: string;
         /** @description The options of one open order. */
         OpenOptions: {
             entry?: components["schemas"]["OrderId"] | null;
@@ -2977,6 +3021,12 @@ export interface components {
             total_max: components["schemas"]["Usd"];
             /** @enum {string} */
             type: "accept_shortfalls";
+        } | {
+            abandoned: components["schemas"]["LedgerId"][];
+            /** Format: u-int16 */
+            ledgers: number;
+            /** @enum {string} */
+            type: "reopen";
         };
         /**
          * @description Why an open order changed.
@@ -3368,6 +3418,137 @@ export interface components {
             /** @description Whether that block was lost when the ledger was restored from a backup. */
             undone?: boolean;
         };
+        Query: {
+            /** @enum {string} */
+            type: "ledger";
+        } | {
+            peer: components["schemas"]["LedgerId"];
+            /** @enum {string} */
+            type: "handovers";
+        } | {
+            /** Format: u-int8 */
+            lane: number;
+            peer: components["schemas"]["LedgerId"];
+            /** Format: u-int64 */
+            size: number;
+            /** @enum {string} */
+            type: "sent_frontier";
+        } | {
+            owner: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "holdings";
+        } | {
+            /** @enum {string} */
+            type: "supply";
+        } | {
+            account: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "account";
+        } | {
+            account: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "margin";
+        } | {
+            /** Format: u-int32 */
+            depth: number;
+            market: components["schemas"]["MarketId"];
+            /** @enum {string} */
+            type: "book";
+        } | {
+            market: components["schemas"]["MarketId"];
+            /** @enum {string} */
+            type: "trades";
+        } | {
+            /** @enum {string} */
+            type: "listings";
+        } | {
+            /** @enum {string} */
+            type: "risk";
+        } | {
+            account: components["schemas"]["Key"];
+            action: components["schemas"]["Action"];
+            /** @enum {string} */
+            type: "preview";
+        } | {
+            owner: components["schemas"]["Key"];
+            peer: components["schemas"]["LedgerId"];
+            /** @enum {string} */
+            type: "unacknowledged";
+        } | {
+            after?: components["schemas"]["Totals"] | null;
+            peer: components["schemas"]["LedgerId"];
+            /** @enum {string} */
+            type: "totals";
+        } | {
+            ledger: components["schemas"]["LedgerId"];
+            /** Format: u-int64 */
+            skip: number;
+            /** @enum {string} */
+            type: "statement";
+        } | {
+            /** Format: u-int64 */
+            from: number;
+            /** @enum {string} */
+            type: "liens";
+        } | {
+            /** Format: u-int64 */
+            from: number;
+            /** @enum {string} */
+            type: "claims";
+        } | {
+            asset: components["schemas"]["AssetId"];
+            /** @enum {string} */
+            type: "minimum_balance";
+        } | {
+            /** @enum {string} */
+            type: "link_keys";
+        } | {
+            operation: components["schemas"]["Operation"];
+            /** @enum {string} */
+            type: "last_change";
+        } | {
+            account: components["schemas"]["Key"];
+            asset: components["schemas"]["AssetId"];
+            /** @enum {string} */
+            type: "room";
+        } | {
+            command: components["schemas"]["CommandId"];
+            /** @enum {string} */
+            type: "outcome";
+        } | {
+            /** @enum {string} */
+            type: "mandates";
+        } | {
+            after?: components["schemas"]["SeizureId"] | null;
+            /** @enum {string} */
+            type: "held_seizures";
+        } | {
+            /** @enum {string} */
+            type: "versions";
+        } | {
+            after?: components["schemas"]["Key"] | null;
+            parent: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "sub_accounts";
+        } | {
+            account: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "preferences";
+        } | {
+            orders: components["schemas"]["CommandId"][];
+            /** @enum {string} */
+            type: "revoked";
+        } | {
+            after?: components["schemas"]["Key"] | null;
+            /** @enum {string} */
+            type: "shortfalls";
+        } | {
+            /** @enum {string} */
+            type: "repair_prices";
+        } | {
+            /** @enum {string} */
+            type: "reopening";
+        };
         /** @description A message, and its position in its lane. */
         Queued: {
             message: components["schemas"]["Message"];
@@ -3376,6 +3557,13 @@ export interface components {
         };
         /** @description A fraction: 0.02 is two percent. */
         Rate: string;
+        ReadWanted: {
+            /** @description `linearizable` unless given. */
+            consistency?: components["schemas"]["Consistency"];
+            nonce: components["schemas"]["Nonce"];
+            /** @description A `Query` as JSON text. The replica signs these very bytes. */
+            query: string;
+        };
         /** @description A value, and the block that it was read at. */
         Read_Account: {
             at: components["schemas"]["BlockInfo"];
@@ -3871,6 +4059,15 @@ export interface components {
             code: "group_frozen";
             group: components["schemas"]["GroupId"];
         });
+        /** @description What a closed ledger waits for before it can be [reopened](Operation::Reopen). */
+        Reopening: {
+            /** @description Whether its backup was from before version 6, which it must activate first. */
+            needs_activation: boolean;
+            /** @description Only a block with a later stamp can reopen it. */
+            not_before: components["schemas"]["Stamp"];
+            /** @description The peers whose links must be repaired or abandoned. */
+            unrepaired: components["schemas"]["LedgerId"][];
+        };
         /** @description One ledger's half of a link's repair. */
         Repair: {
             /** @description At the venue: the most cash that the peer's statement may move. */
@@ -3883,6 +4080,12 @@ export interface components {
             own_keys: components["schemas"]["KeySet"];
             peer: components["schemas"]["LedgerId"];
             peer_keys: components["schemas"]["KeySet"];
+        };
+        ReplicaEvidence: {
+            /** @description At least three replicas' `committed` reads of `{"type":"ledger"}`. */
+            answers: components["schemas"]["SignedAnswer"][];
+            /** @description The operators' commands that have replaced a replica or the operators, oldest first. */
+            mandates: components["schemas"]["Signed"][];
         };
         /**
          * Format: u-int8
@@ -3935,6 +4138,9 @@ export interface components {
              */
             supported_version?: number | null;
         };
+        ReplicasWanted: {
+            nonce: components["schemas"]["Nonce"];
+        };
         /** @description Chosen by the signer, so that a resent command runs once. */
         RequestId: string;
         /** @description A restore from a backup, or an override. Whatever followed block `kept` before it is lost. */
@@ -3974,8 +4180,8 @@ export interface components {
             orders: components["schemas"]["CommandId"][];
             /** @description The identities that you can check, as for an outcome. */
             replicas: components["schemas"]["Key"][];
-            /** @description One for each order. Without them, version 5 of the rules lists an order only once it has expired. */
-            secrets?: components["schemas"]["OrderSecret"][];
+            /** @description One for each order. */
+            secrets: components["schemas"]["OrderSecret"][];
         };
         Revoked: {
             /** @description They may name other callers' orders too. */
@@ -4151,7 +4357,7 @@ export interface components {
         };
         ShortfallPage: {
             shortfalls: components["schemas"]["Shortfall"][];
-            /** @description The links that have not been repaired since the venue was restored. Each may hide more. */
+            /** @description The links that the venue was reopened without, and that have not been repaired since. Each may hide more. */
             unrepaired: components["schemas"]["LedgerId"][];
         };
         /** @enum {string} */
@@ -4163,6 +4369,16 @@ export interface components {
             command: components["schemas"]["Command"];
             cosignatures?: components["schemas"]["Cosignature"][];
             signature: components["schemas"]["Signature"];
+        };
+        /** @description A receipt or a read, under a replica's signature. `docs/signing.md` says how to check it. */
+        SignedAnswer: {
+            /** @description From the receipt or the nonce to the root that was signed. */
+            path: components["schemas"]["Hash"][];
+            /** @description The replica's identity. */
+            replica: components["schemas"]["Key"];
+            signature: components["schemas"]["Signature"];
+            /** @description JSON, to be parsed once these very bytes have been checked. */
+            text: string;
         };
         /** @description One replica's answer to [`Query::Outcome`], under its identity key. */
         SignedOutcome: {
@@ -4265,8 +4481,8 @@ export interface components {
         Survey: {
             deployment: components["schemas"]["DeploymentId"];
             /**
-             * @description Whether every ledger answered and every link is fresh, apart from retired ledgers. Some replicas
-             *     may still be down.
+             * @description Whether every ledger answered and is open, and every link is fresh, apart from retired ledgers.
+             *     Some replicas may still be down.
              */
             healthy: boolean;
             ledgers: components["schemas"]["LedgerSurvey"][];
@@ -4520,6 +4736,10 @@ export interface components {
             /** @enum {string} */
             type: "repair_prices";
             value: components["schemas"]["AssetPrice"][];
+        } | {
+            /** @enum {string} */
+            type: "reopening";
+            value: components["schemas"]["Reopening"] | null;
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4596,6 +4816,7 @@ export type Clock = components['schemas']['Clock'];
 export type Command = components['schemas']['Command'];
 export type CommandId = components['schemas']['CommandId'];
 export type CommandResult = components['schemas']['CommandResult'];
+export type Consistency = components['schemas']['Consistency'];
 export type Cosignature = components['schemas']['Cosignature'];
 export type Coverage = components['schemas']['Coverage'];
 export type Cursor = components['schemas']['Cursor'];
@@ -4679,6 +4900,7 @@ export type Names = components['schemas']['Names'];
 export type NearBreach = components['schemas']['NearBreach'];
 export type Nearest = components['schemas']['Nearest'];
 export type NewOrder = components['schemas']['NewOrder'];
+export type Nonce = components['schemas']['Nonce'];
 export type OpenOptions = components['schemas']['OpenOptions'];
 export type OpenOrder = components['schemas']['OpenOrder'];
 export type Operation = components['schemas']['Operation'];
@@ -4720,8 +4942,10 @@ export type ProofMessage = components['schemas']['ProofMessage'];
 export type Protection = components['schemas']['Protection'];
 export type Protocol = components['schemas']['Protocol'];
 export type Proven = components['schemas']['Proven'];
+export type Query = components['schemas']['Query'];
 export type Queued = components['schemas']['Queued'];
 export type Rate = components['schemas']['Rate'];
+export type ReadWanted = components['schemas']['ReadWanted'];
 export type ReadAccount = components['schemas']['Read_Account'];
 export type ReadAmount = components['schemas']['Read_Amount'];
 export type ReadBook = components['schemas']['Read_Book'];
@@ -4743,11 +4967,14 @@ export type ReadVecTrade = components['schemas']['Read_Vec_Trade'];
 export type ReadVersions = components['schemas']['Read_Versions'];
 export type Reading = components['schemas']['Reading'];
 export type Refusal = components['schemas']['Refusal'];
+export type Reopening = components['schemas']['Reopening'];
 export type Repair = components['schemas']['Repair'];
+export type ReplicaEvidence = components['schemas']['ReplicaEvidence'];
 export type ReplicaId = components['schemas']['ReplicaId'];
 export type ReplicaInfo = components['schemas']['ReplicaInfo'];
 export type ReplicaStatus = components['schemas']['ReplicaStatus'];
 export type ReplicaSurvey = components['schemas']['ReplicaSurvey'];
+export type ReplicasWanted = components['schemas']['ReplicasWanted'];
 export type RequestId = components['schemas']['RequestId'];
 export type Restore = components['schemas']['Restore'];
 export type Resume = components['schemas']['Resume'];
@@ -4774,6 +5001,7 @@ export type ShortfallPage = components['schemas']['ShortfallPage'];
 export type Side = components['schemas']['Side'];
 export type Signature = components['schemas']['Signature'];
 export type Signed = components['schemas']['Signed'];
+export type SignedAnswer = components['schemas']['SignedAnswer'];
 export type SignedOutcome = components['schemas']['SignedOutcome'];
 export type SignedRevocations = components['schemas']['SignedRevocations'];
 export type SigningBytes = components['schemas']['SigningBytes'];
@@ -6546,7 +6774,10 @@ export interface operations {
     submit: {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description With `true`, a receipt comes with status 200 as a `SignedAnswer`, even that of a refusal */
+                "tidewater-signed"?: boolean | null;
+            };
             path?: never;
             cookie?: never;
         };
@@ -7800,6 +8031,105 @@ export interface operations {
             };
         };
     };
+    read: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ReadWanted"];
+            };
+        };
+        responses: {
+            /** @description Any query, with its answer signed by a replica */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["SignedAnswer"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body came too slowly */
+            408: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     last_repair: {
         parameters: {
             query?: {
@@ -7846,6 +8176,105 @@ export interface operations {
             };
             /** @description There is no such thing */
             404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    replicas: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ReplicasWanted"];
+            };
+        };
+        responses: {
+            /** @description Which replicas are in service, signed by at least three of them */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ReplicaEvidence"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body came too slowly */
+            408: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
                 headers: {
                     [name: string]: unknown;
                 };

@@ -76,12 +76,11 @@ impl Closed {
 
     fn reopen(&mut self, now: Stamp, abandoned: &[LedgerId], record: &Record, out: &mut Findings) {
         self.is_closed = false;
-        let until = self.old_deadlines;
         require!(
             out,
-            now > until,
+            now > self.old_deadlines,
             WrongRepair,
-            "it reopened while lost commands could run, until {until}"
+            "it reopened while lost commands could still run"
         );
         let is_reopening = |it: &&Event| matches!(it, Event::Operated { operation } if matches!(**operation, Operation::Reopen { .. }));
         let earlier = record.effects.events.iter().take_while(|it| !is_reopening(it));

@@ -18,6 +18,7 @@ mod phases;
 mod preferences;
 mod proposals;
 mod random;
+mod reopening;
 mod repaired_money;
 mod repairs;
 mod reports;

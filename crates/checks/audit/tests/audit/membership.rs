@@ -88,7 +88,7 @@ fn an_added_ledger_backs_margin_and_is_in_the_next_cut() {
 #[test]
 fn a_venue_with_no_open_link_adds_no_ledger() {
     let mut world = before_adding();
-    world.restore(&world.back_up(VENUE));
+    world.operate(VENUE, Operation::SuspendLink { peer: FIRST }).unwrap();
     assert_eq!(world.operate(VENUE, addition(SECOND)), Err(Refusal::AwaitingRepair));
 }
 

@@ -47,6 +47,7 @@ fn race(world: &mut World, liens: [LienId; 2], random: &mut ChaCha8Rng) {
                     None => _ = world.operate(VENUE, Operation::SuspendLink { peer: FIRST }),
                 }
                 repair(world, random);
+                world.reopen();
             }
             _ => world.pass(1),
         }
@@ -93,6 +94,7 @@ fn a_move_takes_only_its_own_drop_always_ends_and_raises_no_alarm() {
         race(&mut world, liens, &mut random);
         world.relayed[0] = (true, true);
         world.pass(30);
+        world.reopen();
         for lien in liens {
             ask(&mut world, FIRST, moving(lien, sub(3), Amount::whole(11))).unwrap();
         }

@@ -348,6 +348,7 @@ fn audit_disasters(seed: u64, chaos: &mut Chaos) -> Result<Coverage, String> {
                 }
             }
         }
+        chaos.world.reopen();
         decide_shortfalls(&mut chaos.world);
     }
     let world = &mut chaos.world;

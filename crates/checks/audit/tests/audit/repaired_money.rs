@@ -12,11 +12,16 @@ use crate::wrong_venues::{catches, long_and_short};
 
 #[track_caller]
 fn check(history: fn(Version) -> World, finding: &str) {
-    for report in reports(&history(Version::CURRENT)) {
+    check_under(Version::CURRENT, history, finding);
+}
+
+#[track_caller]
+fn check_under(version: Version, history: fn(Version) -> World, finding: &str) {
+    for report in reports(&history(version)) {
         assert_eq!(report.violations, []);
     }
     let mut tape = history(Version::V4).tape;
-    tape.of(VENUE).for_each(|record| record.block.version = Version::CURRENT);
+    tape.of(VENUE).for_each(|record| record.block.version = version);
     let report = tape.audit();
     let mut found = report.violations.iter().filter(|it| it.check == Check::WrongRepair);
     assert!(found.any(|it| it.detail.contains(finding)), "{report}");
@@ -119,7 +124,7 @@ fn a_payout_before_every_ledger_has_made_its_statement_is_caught() {
         world.repair(SECOND, NO_LIMIT);
         world
     };
-    check(history, "a payout went ahead, and ledger 2 has made no statement");
+    check_under(Version::V5, history, "a payout went ahead, and ledger 2 has made no statement");
 }
 
 /// The winner has been paid $300 that the venue has forgotten it won, and has released its lien.

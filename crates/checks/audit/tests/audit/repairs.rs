@@ -81,6 +81,7 @@ fn a_lost_top_up_that_a_later_one_hides_is_a_loss() {
     world.run(FIRST, &owner, top_up.clone()).unwrap();
     world.pass(3);
     world.restore(&backup);
+    world.outlast_old_commands();
     world.run(FIRST, &owner, top_up).unwrap();
     world.repair(FIRST, NO_LIMIT);
     for report in reports(&world) {

@@ -239,9 +239,12 @@ impl World {
         let is_ready = |it: Option<Reopening>| {
             it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation)
         };
+        if self.collateral.iter().map(Solo::reopening).chain([self.venue.reopening()]).any(is_ready)
+        {
+            self.outlast_old_commands();
+        }
         for place in 0..self.collateral.len() {
             if is_ready(self.collateral[place].reopening()) {
-                self.outlast_old_commands();
                 let home = &self.collateral[place];
                 self.operate(home.id(), home.plan_reopening(&[])).unwrap();
             }
