@@ -18,7 +18,7 @@ pub(super) fn check(facts: &Facts, id: LedgerId) -> Option<Finding> {
         steps.push(format!("propose `activate` for each version up to {version}"));
     }
     steps.extend(listed(&Vec::from_iter(names)).map(|it| format!("repair the link with {it}")));
-    steps.push("propose `reopen`".to_owned());
+    steps.push("propose `reopen-ledger`".to_owned());
     Some(Finding::error(
         "ledger_closed",
         format!("{} was restored, and refuses most commands until it is reopened", ledger.name),

@@ -89,7 +89,8 @@ impl Ends<'_> {
 
     /// A repair needs both ledgers, and one that has left may be off for good.
     fn abandoned(&self, is_closed: bool) -> Finding {
-        let (home, step) = (self.home, if is_closed { "reopen --abandon" } else { "suspend-link" });
+        let (home, step) =
+            (self.home, if is_closed { "reopen-ledger --abandon" } else { "suspend-link" });
         Finding::error(
             "link_frozen",
             format!("{home} is retired, and the venue still waits for its link to be repaired"),

@@ -297,8 +297,8 @@ fn a_closed_ledger_is_named_with_the_steps_that_are_left() {
         let [Finding { code: "ledger_closed", fix, .. }] = &facts.diagnose()[..] else { panic!() };
         fix.clone()
     };
-    assert!(fix(HOME, vec![], false).starts_with("have its operators propose `reopen`"));
-    let all = "up to 6, then repair the link with ledger1, then propose `reopen`";
+    assert!(fix(HOME, vec![], false).starts_with("have its operators propose `reopen-ledger`"));
+    let all = "up to 6, then repair the link with ledger1, then propose `reopen-ledger`";
     assert!(fix(0, vec![LedgerId(1)], true).contains(all));
 }
 

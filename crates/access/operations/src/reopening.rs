@@ -60,7 +60,7 @@ pub async fn require_repaired(
     let Some(peer) = unrepaired.iter().find(|it| !abandoned.contains(it)) else { return Ok(()) };
     let peer = client.ledger(*peer)?.name();
     let cause = format_args!(
-        "the link with {peer} is not repaired; submit this once it is, or propose `reopen --abandon {peer}`"
+        "the link with {peer} is not repaired; submit this once it is, or propose `reopen-ledger --abandon {peer}`"
     );
     Err(Refusal::invalid(cause).into())
 }

@@ -324,6 +324,7 @@ fn no_choice_of_honest_states_is_called_unbacked_across_repairs_and_rotations() 
                         world.homes[0].restore(&backup);
                     }
                     world.repair(0, step / 20 * 5);
+                    world.reopen(0);
                 }
                 35 => world.homes[1].rotate(&format!("step {step}")),
                 _ => {}

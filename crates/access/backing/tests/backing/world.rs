@@ -216,6 +216,15 @@ impl<V: Rules, const HOMES: usize> World<V, HOMES> {
         self.homes[home].operate(half);
     }
 
+    /// Reopens a collateral ledger if it is closed, after a wait in which no block is cut.
+    pub fn reopen(&mut self, home: usize) {
+        let Some(wait) = self.homes[home].solo.wait_to_reopen() else { return };
+        self.venue.solo.wait(wait);
+        self.homes.iter_mut().for_each(|it| it.solo.wait(wait));
+        let reopening = self.homes[home].solo.plan_reopening(&[]);
+        self.homes[home].operate(reopening);
+    }
+
     pub fn certify_homes(&mut self) -> [Snapshot; HOMES] {
         self.homes.each_mut().map(Side::certify)
     }

@@ -86,8 +86,8 @@ pub enum Change {
         plan: PathBuf,
     },
     /// Open a restored ledger again, once its links are repaired
-    #[command(after_help = "Example:\n  tidewater operator propose … reopen")]
-    Reopen {
+    #[command(after_help = "Example:\n  tidewater operator propose … reopen-ledger")]
+    ReopenLedger {
         /// Go on without repairing the link with this ledger. The venue then pays and releases nothing
         /// until that repair, or until `accept-shortfalls`
         #[arg(long, value_name = "LEDGER", value_delimiter = ',')]
@@ -169,7 +169,7 @@ impl Change {
                 reopening::require_activated(ledger).await?;
                 Operation::RepairLink { repair: Box::new(half) }
             }
-            Self::Reopen { abandon } => {
+            Self::ReopenLedger { abandon } => {
                 let abandoned = abandon.iter().map(|name| ledger_named(client.deployment(), name));
                 reopening::plan(client, ledger, abandoned.collect::<Result<_, _>>()?).await?
             }

@@ -240,7 +240,7 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     let release = || bob.release(bobs, Some(Amount::whole(1)));
     assert_eq!(release().await.unwrap_err(), Refusal::CLOSED.into());
     convene(rig, VENUE);
-    run(shell, &format!("{PROPOSE} --ledger tidewater reopen"), &[]).await;
+    run(shell, &format!("{PROPOSE} --ledger tidewater reopen-ledger"), &[]).await;
     let too_soon = sign_and_submit(rig).await.unwrap_err();
     assert!(too_soon.contains("the venue has forgotten mossgate"), "{too_soon}");
     enact(rig, VENUE, runbook("Add a forgotten ledger again").next(), &[]).await;
@@ -284,10 +284,16 @@ async fn a_restored_venue_is_unhealthy_until_a_gone_ledgers_link_is_abandoned() 
     destroy_disks(rig, VENUE);
     restore_and_start(rig, VENUE).await;
     let printed = async |line| String::from_utf8(shell.run(line).await.stdout).unwrap();
-    becomes(true, async || printed("doctor").await.contains("`reopen --abandon saltmarsh`")).await;
-    shell.fails("status", 1, "unhealthy").await;
-    enact(rig, VENUE, &format!("{PROPOSE} --ledger tidewater reopen --abandon saltmarsh"), &[])
+    becomes(true, async || printed("doctor").await.contains("`reopen-ledger --abandon saltmarsh`"))
         .await;
+    shell.fails("status", 1, "unhealthy").await;
+    enact(
+        rig,
+        VENUE,
+        &format!("{PROPOSE} --ledger tidewater reopen-ledger --abandon saltmarsh"),
+        &[],
+    )
+    .await;
     becomes(true, async || shell.run("status").await.status.success()).await;
     assert_eq!(rig.client.venue().risk().await.unwrap().value.pause, None);
 }
