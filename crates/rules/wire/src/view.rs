@@ -68,6 +68,8 @@ pub enum Query {
     Shortfalls { after: Option<Key> },
     /// Venue, from version 5: the price at which a repair would now value each asset that it can.
     RepairPrices,
+    /// From version 6: the overtime that a collateral `ledger` gives, or that the venue counts on there.
+    Overtime { ledger: LedgerId },
     /// Either ledger: what it waits for, if a restore has closed it.
     Reopening,
 }
@@ -108,6 +110,7 @@ pub enum View {
     Revoked(Vec<CommandId>),
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
+    Overtime(Overtime),
     Reopening(Option<Reopening>),
 }
 
@@ -147,13 +150,17 @@ pub struct Queued {
 
 /// Collateral locked for the venue. `locked` = `remaining` + `seized` + `dropped`, while it lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct Lien {
     pub id: LienId,
     pub owner: Key,
     pub asset: AssetId,
-    /// The lien is live at heights below this.
+    /// The owner's date. Credit stops before it, and a healthy venue frees the lien by then.
     pub expiry: Height,
+    /// When it returns without the venue's consent. Until then it can be seized, released or extended.
+    /// A lien with no overtime has none, and ends at its expiry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end: Option<Height>,
     pub locked: Amount,
     pub remaining: Amount,
     pub seized: Amount,
@@ -320,7 +327,7 @@ pub struct Margin {
     pub balance: Usd,
     pub credit: Usd,
     /// Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
-    /// in breach when this is below `maintenance`.
+    /// in breach when this is below `maintenance`, counting those whose liens are only in overtime.
     pub equity: Usd,
     pub maintenance: Usd,
     /// What positions and resting orders need.
