@@ -2539,6 +2539,7 @@ export interface components {
             replica: components["schemas"]["ReplicaInfo"][];
         };
         LedgerSurvey: components["schemas"]["Reading"] & {
+            closed?: components["schemas"]["Reopening"] | null;
             leader?: components["schemas"]["ReplicaId"] | null;
             replicas: components["schemas"]["ReplicaSurvey"][];
             /**
@@ -3020,6 +3021,12 @@ export interface components {
             total_max: components["schemas"]["Usd"];
             /** @enum {string} */
             type: "accept_shortfalls";
+        } | {
+            abandoned: components["schemas"]["LedgerId"][];
+            /** Format: u-int16 */
+            ledgers: number;
+            /** @enum {string} */
+            type: "reopen";
         };
         /**
          * @description Why an open order changed.
@@ -3538,6 +3545,9 @@ export interface components {
         } | {
             /** @enum {string} */
             type: "repair_prices";
+        } | {
+            /** @enum {string} */
+            type: "reopening";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -4049,6 +4059,15 @@ export interface components {
             code: "group_frozen";
             group: components["schemas"]["GroupId"];
         });
+        /** @description What a closed ledger waits for before it can be [reopened](Operation::Reopen). */
+        Reopening: {
+            /** @description Whether its backup was from before version 6, which it must activate first. */
+            needs_activation: boolean;
+            /** @description Only a block with a later stamp can reopen it. */
+            not_before: components["schemas"]["Stamp"];
+            /** @description The peers whose links must be repaired or abandoned. */
+            unrepaired: components["schemas"]["LedgerId"][];
+        };
         /** @description One ledger's half of a link's repair. */
         Repair: {
             /** @description At the venue: the most cash that the peer's statement may move. */
@@ -4338,7 +4357,7 @@ export interface components {
         };
         ShortfallPage: {
             shortfalls: components["schemas"]["Shortfall"][];
-            /** @description The links that have not been repaired since the venue was restored. Each may hide more. */
+            /** @description The links that the venue was reopened without, and that have not been repaired since. Each may hide more. */
             unrepaired: components["schemas"]["LedgerId"][];
         };
         /** @enum {string} */
@@ -4462,8 +4481,8 @@ export interface components {
         Survey: {
             deployment: components["schemas"]["DeploymentId"];
             /**
-             * @description Whether every ledger answered and every link is fresh, apart from retired ledgers. Some replicas
-             *     may still be down.
+             * @description Whether every ledger answered and is open, and every link is fresh, apart from retired ledgers.
+             *     Some replicas may still be down.
              */
             healthy: boolean;
             ledgers: components["schemas"]["LedgerSurvey"][];
@@ -4717,6 +4736,10 @@ export interface components {
             /** @enum {string} */
             type: "repair_prices";
             value: components["schemas"]["AssetPrice"][];
+        } | {
+            /** @enum {string} */
+            type: "reopening";
+            value: components["schemas"]["Reopening"] | null;
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4944,6 +4967,7 @@ export type ReadVecTrade = components['schemas']['Read_Vec_Trade'];
 export type ReadVersions = components['schemas']['Read_Versions'];
 export type Reading = components['schemas']['Reading'];
 export type Refusal = components['schemas']['Refusal'];
+export type Reopening = components['schemas']['Reopening'];
 export type Repair = components['schemas']['Repair'];
 export type ReplicaEvidence = components['schemas']['ReplicaEvidence'];
 export type ReplicaId = components['schemas']['ReplicaId'];
