@@ -20,6 +20,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Sampling the books for funding](funding-samples.md)
 - [Bounding what collateral can cost others](collateral-bounds.md)
 - [Stops that keep working, and amendments that count fills](stops-and-amendments.md)
+- [A stop protects its position](stops-and-liquidation.md)
 - [Keepers, chosen payments and recorded figures](keepers-and-figures.md)
 - [How a keeper counts its own top-ups](keeper-top-ups.md)
 - [Brackets, trailing stops and groups](order-options.md)
@@ -39,6 +40,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Reports that carry time](timed-reports.md)
 - [Outages on which reporters disagree](disputed-outages.md)
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
+- [A restored ledger stays closed until it is reopened](closed-until-reopened.md)
 - [Bad debt that a repair leaves](shortfalls.md)
 - [One set of link keys for each ledger](one-set-of-keys.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
@@ -110,6 +112,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Commands in the order sent](commands-in-order.md)
 - [Finding the leader](finding-the-leader.md)
 - [What a client takes from a gateway](trusting-a-gateway.md)
+- [Signed answers](signed-answers.md)
+- [Signed answers in Python and TypeScript](signed-answers-in-the-clients.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)
@@ -139,6 +143,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Rolling in a version of the rules](rolling-upgrades.md)
 - [Converting the venue while it trades](converting-while-trading.md)
 - [Serving the clients of 0.2.0](released-clients.md)
+- [Running beside one earlier release](one-earlier-release.md)
+- [Freezing version 5, and converting to 6](freezing-version-5.md)
 
 ## Testing
 
@@ -148,6 +154,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Searching the money rules](money-search.md)
 - [The simulator: a runtime for each process, and what it found](simulator.md)
 - [The load generator](load-generator.md)
+- [Halving CI](halving-ci.md)
 - [The load generator's cost and delay](load-generator-speed.md)
 - [A cheaper drill](cheaper-drill.md)
 - [Scenarios that had never been run](new-scenarios.md)

@@ -20,7 +20,7 @@ Money:
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
 - A trader could time a lapse to a dead feed, and so cap its loss. `backing` may offset provisional cash against an unrelated overdue seizure.
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
-- A bid that is cancelled in each block's first round and placed again in its last may be in every funding sample. Dust spread over many accounts may get a bystander's small orders cancelled.
+- A bid that is cancelled and placed again in each block's first round counts for funding, although only the takers after it could meet it. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
 
 Replicas:
@@ -29,7 +29,6 @@ Replicas:
 - `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
 - One of 136 random topologies committed blocks and made no certificate. It did not repeat. In simulation, none of 342 patterns of two-way cuts did so.
 - A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
-- A standby's list of replicas that are too old can go stale.
 - On a collateral ledger, each sub-account and an expired keeper may get a share of turns of their own.
 - Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.
@@ -39,15 +38,19 @@ Replicas:
 - With a fault at some leader every few seconds, on an overloaded machine, 1.2 to 2.6% of proofs took over 2 s.
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
 - With syncs of 3 s, a handover's election often takes several rounds.
+- A leader that logs a falling version still stops every replica.
+- Signing costs the leader's serving thread 0.8 µs a receipt, or 2 µs in JSON, in a test build. `cascade` has not been timed through gateways with and without it. Before 500,000 orders a second, it needs fewer allocations or the pool.
 
 Clients and tools:
 
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
-- A Rust client of the replicas forgets a command whose call has ended, so a late copy could run after a later command. `backing` allows a fixed 5 s of clock skew.
+- `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
 - While the venue is down, a collateral statement counts a retired ledger as silent.
-- In a record of requests, two triggers had not fired after two reports at their level. They may have awaited their entries.
-- `--found` may set a sound folder aside during a read error. `has_left` may excuse a retired ledger that paid out after the backup.
+- A reporter that goes on reporting some prices and drops others is not named as silent.
+- `lock` and `top-up` learn from the feed how much the venue sent back, and the keeper then rests that asset for 10 minutes. A gateway can fake that.
+- `Version::changes_reports` and the client's marked reports only served the activation of version 4, which no leader does now.
+- `--found` may set a sound folder aside during a read error.
 
 ## Checks that are looser than the rule
 
