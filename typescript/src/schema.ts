@@ -653,23 +653,6 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
-    "/v1/ledgers/{ledger}/overtime": {
-        parameters: {
-            query?: never;
-            header?: never;
-            path?: never;
-            cookie?: never;
-        };
-        /** Which of a collateral ledger's liens end later than they expire, and by how many heights */
-        get: operations["overtime"];
-        put?: never;
-        post?: never;
-        delete?: never;
-        options?: never;
-        head?: never;
-        patch?: never;
-        trace?: never;
-    };
     "/v1/ledgers/{ledger}/read": {
         parameters: {
             query?: never;
@@ -1738,14 +1721,12 @@ export interface components {
             asset?: components["schemas"]["Asset"][];
             /** @description Whether this deployment was founded for a drill. Only then do its processes take faults. */
             drill?: boolean;
-            founding_version?: components["schemas"]["Version"] | null;
             id: components["schemas"]["DeploymentId"];
             /** @description What has been listed since the founding. It is for clients, and no part of any ledger's state. */
             later?: components["schemas"]["Names"];
             /** @description The venue first. A ledger's id is its place in this list. */
             ledger: components["schemas"]["LedgerInfo"][];
             market?: components["schemas"]["Market"][];
-            overtime?: components["schemas"]["Span"] | null;
             protocol?: components["schemas"]["Protocol"];
             venue: components["schemas"]["VenueTerms"];
         };
@@ -2558,6 +2539,7 @@ export interface components {
             replica: components["schemas"]["ReplicaInfo"][];
         };
         LedgerSurvey: components["schemas"]["Reading"] & {
+            closed?: components["schemas"]["Reopening"] | null;
             leader?: components["schemas"]["ReplicaId"] | null;
             replicas: components["schemas"]["ReplicaSurvey"][];
             /**
@@ -2586,8 +2568,7 @@ export interface components {
         Lien: {
             asset: components["schemas"]["AssetId"];
             dropped: components["schemas"]["Amount"];
-            end?: components["schemas"]["Height"] | null;
-            /** @description The owner's date. Credit stops before it, and a healthy venue frees the lien by then. */
+            /** @description The lien is live at heights below this. */
             expiry: components["schemas"]["Height"];
             id: components["schemas"]["LienId"];
             locked: components["schemas"]["Amount"];
@@ -2614,8 +2595,6 @@ export interface components {
         LienWhereabouts: {
             asset: components["schemas"]["AssetId"];
             claim?: components["schemas"]["Claim"] | null;
-            /** @description When it returns by itself. If its own ledger is silent, this is as far as the venue knows. */
-            end: components["schemas"]["Height"];
             expiry: components["schemas"]["Height"];
             id: components["schemas"]["LienId"];
             in_flight?: components["schemas"]["InFlight"] | null;
@@ -2623,7 +2602,6 @@ export interface components {
             link_fresh?: boolean | null;
             renew_within?: components["schemas"]["Span"] | null;
             time_left?: components["schemas"]["Span"] | null;
-            time_to_end?: components["schemas"]["Span"] | null;
         };
         /** @description What a ledger knows of link keys, over all its links. */
         LinkKeys: {
@@ -2705,12 +2683,6 @@ export interface components {
             open_interest: components["schemas"]["Size"];
             status: components["schemas"]["MarketStatus"];
         };
-        ListedReporter: {
-            key: components["schemas"]["Key"];
-            reported_at?: components["schemas"]["Stamp"] | null;
-            /** @description Whether it has no report that is recent enough to count. */
-            silent: boolean;
-        };
         Listings: {
             assets: components["schemas"]["ListedAsset"][];
             fee_tiers: components["schemas"]["FeeTier"][];
@@ -2728,7 +2700,7 @@ export interface components {
             credit: components["schemas"]["Usd"];
             /**
              * @description Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
-             *     in breach when this is below `maintenance`, counting those whose liens are only in overtime.
+             *     in breach when this is below `maintenance`.
              */
             equity: components["schemas"]["Usd"];
             /** @description What is left for new risk. */
@@ -2897,10 +2869,6 @@ export interface components {
             lien: components["schemas"]["LienId"];
             /** @enum {string} */
             type: "move_answered";
-        } | {
-            overtime: components["schemas"]["Overtime"];
-            /** @enum {string} */
-            type: "overtime";
         };
         /** @description Markets and assets in the order of their ids, without their terms. */
         Names: {
@@ -3053,6 +3021,12 @@ export interface components {
             total_max: components["schemas"]["Usd"];
             /** @enum {string} */
             type: "accept_shortfalls";
+        } | {
+            abandoned: components["schemas"]["LedgerId"][];
+            /** Format: u-int16 */
+            ledgers: number;
+            /** @enum {string} */
+            type: "reopen";
         };
         /**
          * @description Why an open order changed.
@@ -3143,16 +3117,6 @@ export interface components {
             command: components["schemas"]["CommandId"];
             /** @description The identities that you can check, from your deployment file. One of them signs, if any still serves. */
             replicas: components["schemas"]["Key"][];
-        };
-        /** @description Which of a collateral ledger's liens have overtime, and how much. The default gives none. */
-        Overtime: {
-            /** @description The least expiry that has it. Every lien from before version 6 of the rules expires earlier. */
-            from: components["schemas"]["Height"];
-            /**
-             * Format: u-int64
-             * @description How many heights after its expiry such a lien ends.
-             */
-            heights: number;
         };
         OwnedClaim: {
             account: components["schemas"]["Key"];
@@ -3582,12 +3546,8 @@ export interface components {
             /** @enum {string} */
             type: "repair_prices";
         } | {
-            ledger: components["schemas"]["LedgerId"];
             /** @enum {string} */
-            type: "overtime";
-        } | {
-            /** @enum {string} */
-            type: "reporters";
+            type: "reopening";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -3712,7 +3672,7 @@ export interface components {
                 credit: components["schemas"]["Usd"];
                 /**
                  * @description Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
-                 *     in breach when this is below `maintenance`, counting those whose liens are only in overtime.
+                 *     in breach when this is below `maintenance`.
                  */
                 equity: components["schemas"]["Usd"];
                 /** @description What is left for new risk. */
@@ -3729,20 +3689,6 @@ export interface components {
                 items: components["schemas"]["OpenOrder"][];
                 /** Format: u-int64 */
                 next?: number | null;
-            };
-        };
-        /** @description A value, and the block that it was read at. */
-        Read_Overtime: {
-            at: components["schemas"]["BlockInfo"];
-            /** @description Which of a collateral ledger's liens have overtime, and how much. The default gives none. */
-            value: {
-                /** @description The least expiry that has it. Every lien from before version 6 of the rules expires earlier. */
-                from: components["schemas"]["Height"];
-                /**
-                 * Format: u-int64
-                 * @description How many heights after its expiry such a lien ends.
-                 */
-                heights: number;
             };
         };
         /** @description A value, and the block that it was read at. */
@@ -4113,6 +4059,15 @@ export interface components {
             code: "group_frozen";
             group: components["schemas"]["GroupId"];
         });
+        /** @description What a closed ledger waits for before it can be [reopened](Operation::Reopen). */
+        Reopening: {
+            /** @description Whether its backup was from before version 6, which it must activate first. */
+            needs_activation: boolean;
+            /** @description Only a block with a later stamp can reopen it. */
+            not_before: components["schemas"]["Stamp"];
+            /** @description The peers whose links must be repaired or abandoned. */
+            unrepaired: components["schemas"]["LedgerId"][];
+        };
         /** @description One ledger's half of a link's repair. */
         Repair: {
             /** @description At the venue: the most cash that the peer's statement may move. */
@@ -4402,7 +4357,7 @@ export interface components {
         };
         ShortfallPage: {
             shortfalls: components["schemas"]["Shortfall"][];
-            /** @description The links that have not been repaired since the venue was restored. Each may hide more. */
+            /** @description The links that the venue was reopened without, and that have not been repaired since. Each may hide more. */
             unrepaired: components["schemas"]["LedgerId"][];
         };
         /** @enum {string} */
@@ -4526,8 +4481,8 @@ export interface components {
         Survey: {
             deployment: components["schemas"]["DeploymentId"];
             /**
-             * @description Whether every ledger answered and every link is fresh, apart from retired ledgers. Some replicas
-             *     may still be down.
+             * @description Whether every ledger answered and is open, and every link is fresh, apart from retired ledgers.
+             *     Some replicas may still be down.
              */
             healthy: boolean;
             ledgers: components["schemas"]["LedgerSurvey"][];
@@ -4783,12 +4738,8 @@ export interface components {
             value: components["schemas"]["AssetPrice"][];
         } | {
             /** @enum {string} */
-            type: "overtime";
-            value: components["schemas"]["Overtime"];
-        } | {
-            /** @enum {string} */
-            type: "reporters";
-            value: components["schemas"]["ListedReporter"][];
+            type: "reopening";
+            value: components["schemas"]["Reopening"] | null;
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4936,7 +4887,6 @@ export type LinkSurvey = components['schemas']['LinkSurvey'];
 export type LinkView = components['schemas']['LinkView'];
 export type ListedAsset = components['schemas']['ListedAsset'];
 export type ListedMarket = components['schemas']['ListedMarket'];
-export type ListedReporter = components['schemas']['ListedReporter'];
 export type Listings = components['schemas']['Listings'];
 export type Margin = components['schemas']['Margin'];
 export type Market = components['schemas']['Market'];
@@ -4965,7 +4915,6 @@ export type OrderReport = components['schemas']['OrderReport'];
 export type OrderSecret = components['schemas']['OrderSecret'];
 export type OrderStatus = components['schemas']['OrderStatus'];
 export type OutcomeWanted = components['schemas']['OutcomeWanted'];
-export type Overtime = components['schemas']['Overtime'];
 export type OwnedClaim = components['schemas']['OwnedClaim'];
 export type PageCandle = components['schemas']['Page_Candle'];
 export type PageEntry = components['schemas']['Page_Entry'];
@@ -5007,7 +4956,6 @@ export type ReadLienPage = components['schemas']['Read_LienPage'];
 export type ReadListings = components['schemas']['Read_Listings'];
 export type ReadMargin = components['schemas']['Read_Margin'];
 export type ReadOrderPage = components['schemas']['Read_OrderPage'];
-export type ReadOvertime = components['schemas']['Read_Overtime'];
 export type ReadPreview = components['schemas']['Read_Preview'];
 export type ReadRisk = components['schemas']['Read_Risk'];
 export type ReadStatementPage = components['schemas']['Read_StatementPage'];
@@ -5019,6 +4967,7 @@ export type ReadVecTrade = components['schemas']['Read_Vec_Trade'];
 export type ReadVersions = components['schemas']['Read_Versions'];
 export type Reading = components['schemas']['Reading'];
 export type Refusal = components['schemas']['Refusal'];
+export type Reopening = components['schemas']['Reopening'];
 export type Repair = components['schemas']['Repair'];
 export type ReplicaEvidence = components['schemas']['ReplicaEvidence'];
 export type ReplicaId = components['schemas']['ReplicaId'];
@@ -8046,86 +7995,6 @@ export interface operations {
             };
             /** @description The body is too large */
             413: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-            /** @description Overloaded: wait, and resend */
-            429: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-            /** @description The history is damaged */
-            500: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-            /** @description No answer in time: wait, and resend */
-            503: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-        };
-    };
-    overtime: {
-        parameters: {
-            query?: {
-                /** @description `linearizable` unless given. */
-                consistency?: "linearizable" | "committed";
-            };
-            header?: never;
-            path: {
-                /** @description Its id or its name */
-                ledger: string;
-            };
-            cookie?: never;
-        };
-        requestBody?: never;
-        responses: {
-            /** @description Which of a collateral ledger's liens end later than they expire, and by how many heights */
-            200: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Read_Overtime"];
-                };
-            };
-            /** @description The request is wrong */
-            400: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-            /** @description The Host or Origin is not this gateway's */
-            403: {
-                headers: {
-                    [name: string]: unknown;
-                };
-                content: {
-                    "application/json": components["schemas"]["Problem"];
-                };
-            };
-            /** @description There is no such thing */
-            404: {
                 headers: {
                     [name: string]: unknown;
                 };

@@ -1,9 +1,8 @@
 //! Typed questions to a ledger. All are linearizable; [`Ledger::query`] offers the choice.
 
-use wire::stream::{Consistency, Request, Response};
+use wire::stream::{Consistency, Response};
 use wire::*;
 
-use crate::proven::is_provable;
 use crate::{Error, Ledger, Result};
 
 /// A value, and the block that it was read at.
@@ -26,11 +25,9 @@ macro_rules! typed {
 }
 
 impl Ledger {
+    /// Through a gateway that is not trusted, a replica has signed the answer or the refusal.
     pub async fn query(&self, query: Query, consistency: Consistency) -> Result<At<View>> {
-        if let Some(verifier) = self.verifier().filter(|_| is_provable(&query)) {
-            return verifier.query(self.checked_by(None), query, consistency).await;
-        }
-        match self.ask(&Request::Query { query, consistency }).await? {
+        match self.read(query, consistency).await? {
             Response::View { at, view } => {
                 self.meanings().note(&view);
                 Ok(At { at, value: view })
@@ -48,7 +45,10 @@ impl Ledger {
         };
         let (restores, block) = (&overview.value.restores, Some(overview.at.number));
         let action = operation.into_action(answer.as_ref(), restores, block);
-        Ok(action.with_ledger_count(self.ledger_count()))
+        // From version 6, reopening counts the ledgers instead.
+        let counts = action.ledger_count().is_some()
+            && self.versions().await?.value.active < Change::ClosedUntilReopened.since().number();
+        Ok(if counts { action.with_ledger_count(self.ledger_count()) } else { action })
     }
 
     /// Draws up an operation and signs it, for a caller that holds a quorum of `operators`.
@@ -72,6 +72,8 @@ impl Ledger {
         mandates(): Mandates -> Mandates(Vec<Signed>);
         /// Either ledger: its active and supported versions.
         versions(): Versions -> Versions(Versions);
+        /// Either ledger: what it waits for, if a restore has closed it. Release 0.4.0 refuses it as malformed.
+        reopening(): Reopening -> Reopening(Option<Reopening>);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
         /// Either ledger: a page of its totals on the link with `peer`, from the one after `after` on.

@@ -70,6 +70,8 @@ pub enum Query {
     RepairPrices,
     /// From version 6: the overtime that a collateral `ledger` gives, or that the venue counts on there.
     Overtime { ledger: LedgerId },
+    /// Either ledger: what it waits for, if a restore has closed it.
+    Reopening,
     /// Venue, from version 6: when each price reporter last reported.
     Reporters,
 }
@@ -111,6 +113,7 @@ pub enum View {
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
     Overtime(Overtime),
+    Reopening(Option<Reopening>),
     Reporters(Vec<ListedReporter>),
 }
 
@@ -441,9 +444,7 @@ pub enum Pause {
     Sweep,
     #[strum(to_string = "while it writes down a deficit")]
     WriteDown,
-    #[strum(
-        to_string = "after a restore, until its links are repaired and earlier commands have expired"
-    )]
+    #[strum(to_string = "after a restore, until its operators reopen it")]
     Restored,
 }
 
