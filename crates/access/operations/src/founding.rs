@@ -209,7 +209,7 @@ fn the_fingerprint_covers_later_listings_the_newer_terms_and_the_mark_of_a_drill
 
 #[test]
 fn only_a_rehearsal_is_founded_with_fewer_than_three_reporters() {
-    let Deployment { id, protocol, venue: terms, ledgers, .. } = fixtures::deployment(1);
+    let Deployment { id, protocol, overtime, venue: terms, ledgers, .. } = fixtures::deployment(1);
     let found = |count: usize, host: &str| {
         let reporters =
             (0..count).map(|it| fixtures::key("reporter", LedgerId::VENUE, it).public());
@@ -218,7 +218,7 @@ fn only_a_rehearsal_is_founded_with_fewer_than_three_reporters() {
         for (port, replica) in (7_100..).zip(&mut ledger.replicas) {
             replica.client_address = format!("{host}:{port}");
         }
-        let venue = Some(VenueCharter { protocol, terms, markets: vec![] });
+        let venue = Some(VenueCharter { protocol, overtime, terms, markets: vec![] });
         let home = Charter { venue: None, ledger: ledgers[1].clone(), assets: vec![] };
         join(id, vec![Charter { venue, ledger, assets: vec![] }, home]).map_err(|it| it.to_string())
     };
