@@ -29,6 +29,7 @@ const FERROW: LedgerId = LedgerId(2);
 struct Upgrade {
     rig: Rig,
     old: PathBuf,
+    has_new_gateway: Cell<bool>,
     /// How often each trader has locked, traded and released.
     rounds: [Cell<u64>; 4],
 }
@@ -60,7 +61,7 @@ impl Upgrade {
         assert!(up.wait().await.unwrap().success());
         let cluster = Cluster::open(folder.path(), old.as_ref()).unwrap();
         let rig = Rig::around(cluster, folder, turn).await;
-        Self { rig, old: old.into(), rounds: Default::default() }
+        Self { rig, old: old.into(), has_new_gateway: Cell::new(false), rounds: Default::default() }
     }
 
     async fn conduct(&self) {
@@ -86,6 +87,7 @@ impl Upgrade {
         );
 
         self.upgrade(GATEWAY).await;
+        self.has_new_gateway.set(true);
         self.both_programs_trade().await;
         self.upgrade(Process::Maker).await;
         _oracle = self.start_oracle(new);
@@ -118,10 +120,14 @@ impl Upgrade {
 
     /// Each release's command line, straight to the replicas and through the gateway.
     async fn both_programs_trade(&self) {
-        for program in [&*self.old, PROGRAM.as_ref()] {
-            for route in ["", &self.through_gateway()] {
-                self.trades(program, route).await;
-            }
+        let through = self.through_gateway();
+        // The release's gateway passes on no signed answers, so a new client has to trust it.
+        let trust = if self.has_new_gateway.get() { "" } else { "--trusts-gateway" };
+        for (program, through) in
+            [(&*self.old, through.clone()), (PROGRAM.as_ref(), format!("{through} {trust}"))]
+        {
+            self.trades(program, "").await;
+            self.trades(program, &through).await;
         }
     }
 
