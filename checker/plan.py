@@ -16,6 +16,7 @@ _SCENARIO = """\
 name = "checker"
 seed = {seed}
 duration = "{duration}s"
+overtime = "4s"
 
 [population]
 traders = 180_000

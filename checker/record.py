@@ -62,7 +62,7 @@ class Fault:
 
 @dataclass
 class Record:
-    #: The `protocol` and `asset` parts of the deployment.
+    #: The `protocol`, `overtime` and `asset` parts of the deployment.
     deployment: Json = None
     #: The market that only the checker's traders use.
     market: int = 0

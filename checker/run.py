@@ -4,7 +4,7 @@
    the checker kills, drains and pauses its own relay and gateways.
 2. The drill leaves. The checker starts the twenty replicas from their folders, kills them all at
    once, and brings them back without witnesses and with an empty and an old disk on each ledger.
-   Then it kills the only relay, until liens have expired with their drops undelivered.
+   Then it kills the only relay, until liens have ended with their drops undelivered.
 3. The traders leave, the links empty, and the checker reads the final state and the histories.
 """
 
@@ -134,7 +134,8 @@ class _Run:
 
     async def _gather_traders(self) -> Traders:
         deployment = (await self._client.get("/v1/deployment")).body
-        self._record.deployment = {key: deployment[key] for key in ("id", "protocol", "asset")}
+        kept = ("id", "protocol", "overtime", "asset")
+        self._record.deployment = {key: deployment[key] for key in kept}
         await self._site.list_market(MARKET)
         markets = [m["market"] for m in (await self._client.read("listings"))["markets"]]
         self._record.market = next(m["id"] for m in markets if m["name"] == MARKET)

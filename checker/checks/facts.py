@@ -96,6 +96,7 @@ class Facts:
         self.pace = span(protocol["pace"])
         self.stale_after = span(protocol["stale_after"])
         self.window = span(protocol["seizure_window"])
+        self.overtime = span(record.deployment["overtime"])
         self.assets = {asset["ledger"]: asset for asset in record.deployment["asset"]}
         self.ledgers = [VENUE, *self.assets]
 

@@ -48,7 +48,7 @@ def locks_credited_once(facts: Facts) -> Findings:
 
 
 def released_only_when_dropped(facts: Facts) -> Findings:
-    """Collateral returns early only as the venue dropped it, and always unless it expired first."""
+    """Collateral returns early only as the venue dropped it, and always unless it ended first."""
     for owner, _ in facts.traders():
         for lien, story in _stories(facts, owner).items():
             released, dropped = story.home["released"], story.venue["released"]
@@ -80,32 +80,37 @@ def dropped_only_when_asked(facts: Facts) -> Findings:
 
 
 def expiry_exact(facts: Facts) -> Findings:
-    """A lien lasts as long as was asked, and then ends at its expiry: not before, and not after."""
+    """A lien expires no sooner than was asked, and ends exactly the published overtime later."""
     heights = {
         ledger: {s.at["number"]: s.at["height"] for s in seen if "height" in s.at}
         for ledger, seen in facts.sightings.items()
     }
+    overtime = math.ceil(facts.overtime / facts.pace)
     for owner, home in facts.traders():
         for block, event in facts.events(owner, "lien"):
-            height, expired = heights[home].get(block), event["change"] == "expired"
-            facts.judged["expiries"] += expired
-            if height is not None and expired != (height >= event["lien"]["expiry"]):
+            height, has_ended = heights[home].get(block), event["change"] == "expired"
+            facts.judged["expiries"] += has_ended
+            if event["lien"].get("end") != (end := event["lien"]["expiry"] + overtime):
+                yield f"{event} should show the end {end}"
+            if height is not None and has_ended != (height >= end):
                 yield f"{event} happened at height {height}"
         for read in facts.reads("holdings", owner):
             for lien in read.body["value"]["liens"]:
-                if lien["expiry"] <= read.body["at"]["height"]:
+                if lien["expiry"] + overtime <= read.body["at"]["height"]:
                     yield f"{lien} is still live at {read.body['at']}"
         for command in facts.commands(owner, "lock", "top_up", "extend"):
             if command.accepted and (height := heights[home].get(command.block)) is not None:
                 least = span(command.action.get("life", ""))
                 if command.action["type"] != "extend":
                     least = max(least, facts.window * 3 // 2)
+                if command.done["lien"].get("end") != command.done["lien"]["expiry"] + overtime:
+                    yield f"the receipt {command.done} does not show the lien's end"
                 if command.done["lien"]["expiry"] - height < math.ceil(least / facts.pace):
                     yield f"{command.action} at height {height} left only {command.done}"
 
 
 def seizures_execute_once(facts: Facts) -> Findings:
-    """Each seizure is executed once, or is late for an expired lien and is exactly reversed."""
+    """Each seizure is executed once, or comes after its lien's end and is exactly reversed."""
     for owner, _ in facts.traders():
         stories = _stories(facts, owner)
         results, cash = defaultdict(list), defaultdict(list)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from checker.checks.facts import FOREVER, Facts, Findings, Steps, highest_so_far
 from checker.checks.feeds import Prices
-from checker.checks.replay import Order, Replay, closes, past_zero, replays
+from checker.checks.replay import SPARING, Order, Replay, closes, past_zero, replays
 from checker.units import ONE, SECOND, VENUE, Json, millionths, span
 
 #: The level in a bracket for each kind of trigger.
@@ -63,7 +63,7 @@ def legs_follow_fills(facts: Facts) -> Findings:
                 case {"type": "fill", "fill": fill}:
                     due = _after_fill(due, replay, fill)
                     positions[fill["market"]] = fill["position"]
-                case {"type": "orders_voided"} if event["change"] != "dead_mans_switch":
+                case {"type": "orders_voided"} if event["change"] not in SPARING:
                     due = {k: v for k, v in due.items() if event["market"] not in (None, k.market)}
                 case {"type": "order", "order": new} if leg := _leg(replay.orders.get(new["id"])):
                     size = millionths(new["order"]["size"])

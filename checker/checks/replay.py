@@ -7,6 +7,9 @@ from checker.checks.facts import Facts
 from checker.record import Feed
 from checker.units import VENUE, Json, millionths
 
+#: Why orders may be voided with the reduce-only stops and take-profits left open.
+SPARING = ("dead_mans_switch", "liquidation")
+
 
 @dataclass
 class Order:
@@ -80,7 +83,7 @@ def _ends(event: Json, order: Order) -> bool:
         case {"type": "group_cancelled", "group": group}:
             return bool(order.options.get("group") == group)
         case {"type": "orders_voided", "market": market, "change": change}:
-            is_spared = change == "dead_mans_switch" and terms["reduce_only"]
+            is_spared = change in SPARING and terms["reduce_only"]
             return market in (None, terms["market"]) and not is_spared
         case {"type": "fill", "fill": fill} if terms["reduce_only"] and closes(fill):
             side = "buy" if millionths(fill["size"]) > 0 else "sell"

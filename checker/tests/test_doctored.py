@@ -338,9 +338,25 @@ def the_venue_drops_claims_unasked(facts: Facts) -> None:
 
 
 @caught_by(links.expiry_exact)
-def liens_expire_a_height_early(facts: Facts) -> None:
+def liens_end_a_height_early(facts: Facts) -> None:
     for item, _ in items(facts, "lien", "expired"):
         item["event"]["lien"]["expiry"] += 1
+        item["event"]["lien"]["end"] += 1
+
+
+@caught_by(links.expiry_exact)
+def liens_end_at_their_expiry(facts: Facts) -> None:
+    for item, _ in items(facts, "lien", "expired"):
+        lien = item["event"]["lien"]
+        lien["expiry"], lien["end"] = lien["end"], 2 * lien["end"] - lien["expiry"]
+
+
+@caught_by(links.expiry_exact)
+def a_receipt_hides_the_end(facts: Facts) -> None:
+    for owner, _ in facts.traders():
+        for command in facts.commands(owner, "lock"):
+            if command.accepted:
+                del command.done["lien"]["end"]
 
 
 @caught_by(links.seizures_execute_once)

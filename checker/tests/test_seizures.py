@@ -52,7 +52,7 @@ class Story:
         protocol = {"pace": "100ms", "stale_after": "2s", "seizure_window": "8s"}
         asset = {"id": 0, "ledger": HOME, "conversion_fee": "0"}
         record = Record(
-            deployment={"protocol": protocol, "asset": [asset]},
+            deployment={"protocol": protocol, "overtime": "4s", "asset": [asset]},
             market=0,
             traders={"alice": {"role": "gambler", "ledger": HOME}},
             feeds=[Feed(VENUE, None, self._feed)],

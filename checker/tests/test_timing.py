@@ -23,7 +23,7 @@ def findings(fault: str, commits: float, locked: float, credited: float) -> tupl
     update = {"type": "update", "events": [claim], "received": round(credited * SECOND)}
     protocol = {"pace": "100ms", "stale_after": "2s", "seizure_window": "8s"}
     record = Record(
-        deployment={"protocol": protocol, "asset": [{"ledger": HOME}]},
+        deployment={"protocol": protocol, "overtime": "4s", "asset": [{"ledger": HOME}]},
         commands=[
             receipt(VENUE, commits, {"type": "trade"}),
             receipt(HOME, locked, {"type": "lock", "amount": "5"}, {"lien": {"id": "1-1"}}),
