@@ -78,6 +78,9 @@ impl Setup {
         deployment.venue.price_age_max = Span::millis(random.range(1_000..4_000));
         deployment.venue.settlement_interval = Span::millis(random.range(1_000..8_000));
         deployment.markets.push(Market::standard(MarketId(1), "ETH"));
+        // In most seeds an outage can outlast the overtime.
+        let overtimes = [0, 500, 2_000, 60_000].map(Span::millis);
+        deployment.overtime = Some(*Random::from_seed(seed.rotate_left(24)).pick(&overtimes));
         let disasters = Random::from_seed(seed.rotate_left(32)).range(0..8);
         let has_only_lag = seed % 32 == 16;
         if has_only_lag {
@@ -91,16 +94,21 @@ impl Setup {
             deployment.ledgers.extend(fixtures::deployment(LATECOMER.0).ledgers.pop());
             deployment.added_links.push(key_set(LINK_KEY_SETS[0], LedgerId::VENUE));
         }
+        let first_version = match seed % 64 {
+            27 | 42 | 59 => Version::V5,
+            31 => Version::V4,
+            _ => Version::CURRENT,
+        };
+        // The others have an older deployment file, which names no version.
+        if first_version == Version::CURRENT && !seed.is_multiple_of(7) {
+            deployment.founding_version = Some(first_version);
+        }
         Self {
             seed,
             has_latecomer,
             has_only_lag,
             has_last_crash: seed % 16 == 5,
-            first_version: match seed % 64 {
-                27 | 59 => Version::V3,
-                31 | 42 => Version::V4,
-                _ => Version::CURRENT,
-            },
+            first_version,
             has_repairs: disasters < 3 && !has_latecomer && !has_only_lag,
             has_restores: disasters < 2 && !has_latecomer && !has_only_lag,
             deployment: Arc::new(deployment),

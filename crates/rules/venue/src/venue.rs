@@ -57,6 +57,7 @@ impl Rules for Venue {
             events: vec![],
             scratch: Scratch::default(),
         };
+        venue.grow_links();
         venue.grow();
         venue
     }
@@ -72,7 +73,6 @@ impl Rules for Venue {
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
-        let stops_waited = !self.shared.permits().rely_on_links;
         let elapsed = self.advance(context);
         self.resume(context);
 
@@ -101,7 +101,7 @@ impl Rules for Venue {
         self.receive_all(context, inbox);
         self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
         let outcomes = self.with_chores(context, |it, context| {
-            it.judge_and_trade(context, (inbox, commands), reported, rechecked, stops_waited)
+            it.judge_and_trade(context, (inbox, commands), reported, rechecked)
         });
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
@@ -190,7 +190,9 @@ impl Rules for Venue {
         self.traders.accounts.len()
     }
 
-    const SOURCES: &'static [certified::Source] = crate::records::SOURCES;
+    fn sources(&self) -> &'static [certified::Source] {
+        crate::records::SOURCES
+    }
 
     fn totals(&self) -> certified::Totals {
         certified::Totals::Venue(self.certified_totals())
@@ -236,7 +238,6 @@ impl Venue {
         (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
         reported: Vec<Outcome>,
         rechecked: bool,
-        stops_waited: bool,
     ) -> Vec<Outcome> {
         self.run_task(Task::Revisits, |it, budget| {
             it.traders.revisit_watched(&it.shared, budget);
@@ -257,13 +258,7 @@ impl Venue {
             it.custody().write_down(context, prices, budget);
         });
         self.pause_if_unfinished(context);
-        self.traders.queues.has_late_stops |= stops_waited;
         if self.shared.pause.is_none() {
-            if stops_waited {
-                // The stops that waited would have fired before their owners were in breach.
-                self.fire_stops(context);
-                self.review_touched(context);
-            }
             self.work_while_running(context, rechecked);
         } else if self.is_sweeping() {
             self.seize_queued(context);
@@ -299,9 +294,9 @@ impl Venue {
         }
         if context.peers.len() > self.shared.links.ledgers().count() {
             self.shared.links.grow(context.peers.len());
-            self.grow();
+            self.grow_links();
         }
-        self.treasury.repairs.begin(context);
+        self.begin_statements(context);
         let was_held = self.shared.pause == Some(Pause::Restored);
         self.shared.links.advance(context, elapsed, was_held, &self.reporting.clocks);
         self.shared.forget_prices_after_outage(elapsed);
@@ -315,14 +310,19 @@ impl Venue {
         elapsed
     }
 
-    /// Gives the other parts an entry for each link, market and asset that is new.
+    /// Gives the other parts an entry for each link that is new.
+    fn grow_links(&mut self) {
+        let links = self.shared.links.ledgers().count();
+        self.traders.queues.ageing.grow(links);
+        self.treasury.repairs.grow(links);
+    }
+
+    /// The same for each market and asset.
     pub(crate) fn grow(&mut self) {
-        let Shared { links, listings, .. } = &self.shared;
-        self.traders.queues.ageing.grow(links.ledgers().count());
+        let listings = &self.shared.listings;
         self.traders.totals.funding_dust.resize(listings.markets.len(), 0);
         self.books.markets.resize_with(listings.markets.len(), Book::default);
         self.treasury.assets.resize_with(listings.assets.len(), AssetTotals::default);
-        self.treasury.repairs.grow(links.ledgers().count());
     }
 
     /// What calls for another look at the accounts when it changes.
@@ -353,17 +353,11 @@ impl Venue {
         if rely_on_links {
             self.run_task(Task::Calls, |it, budget| it.custody().continue_calls(context, budget));
         }
-        self.fire_stops(context);
-    }
-
-    fn fire_stops(&mut self, context: &mut Context) {
-        if self.shared.permits().rely_on_links {
+        if rely_on_links {
             self.custody().reckon();
             self.run_task(Task::Triggers, |it, budget| {
                 it.exchange().fire_triggers(context, budget)
             });
-            let has_late = &mut self.traders.queues.has_late_stops;
-            *has_late = *has_late && self.books.has_triggers_due(&self.shared);
         }
     }
 

@@ -18,6 +18,10 @@ pub struct Deployment {
     /// Whether this deployment was founded for a drill. Only then do its processes take faults.
     #[serde(default)]
     pub drill: bool,
+    /// How long after its expiry a lien ends, if not [`OVERTIME_USUAL`]. It is fixed at founding.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub overtime: Option<Span>,
     #[serde(default)]
     pub protocol: Protocol,
     pub venue: VenueTerms,
@@ -42,6 +46,11 @@ pub struct Deployment {
     #[serde(skip)]
     #[borsh(skip)]
     pub later_operators: BTreeMap<String, KeySet>,
+    /// The version of the rules that its ledgers are founded on. Replicas compare founding states, so it
+    /// never changes. A deployment of release 0.4.0 or earlier has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub founding_version: Option<Version>,
 }
 
 /// A collateral ledger that joined after the founding, as the venue records it.
@@ -153,6 +162,11 @@ impl Deployment {
         self.ledgers.iter().flat_map(|it| &it.replicas).any(|it| it.peer_address == Self::NOWHERE)
     }
 
+    /// How long after its expiry a lien ends, once its ledger runs version 6.
+    pub fn overtime(&self) -> Span {
+        self.overtime.unwrap_or(OVERTIME_USUAL)
+    }
+
     /// The latest known operators of `ledger`. Their predecessors' keys may be in anyone's hands.
     pub fn latest_operators(&self, ledger: LedgerId) -> KeySet {
         let info = &self.ledgers[ledger.index()];
@@ -232,6 +246,7 @@ impl Deployment {
 
     pub fn check(&self) -> Result<(), Refusal> {
         self.protocol.check()?;
+        Refusal::unless(self.overtime() <= OVERTIME_MAX, "overtime must be at most 7days")?;
         self.venue.check()?;
         Refusal::unless(
             self.founders() >= 2,
@@ -241,6 +256,10 @@ impl Deployment {
             "collateral ledgers",
             self.ledgers.len() - 1,
             COLLATERAL_LEDGERS_MAX,
+        )?;
+        Refusal::unless(
+            self.founding_version.is_none_or(|it| it >= Version::V6),
+            "founding_version must be at least 6, and is left out for a deployment that had none",
         )?;
         self.ledgers.iter().try_for_each(LedgerInfo::check)?;
         self.added_links.iter().try_for_each(KeySet::check)?;
