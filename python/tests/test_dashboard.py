@@ -1,9 +1,11 @@
 """The dashboard, in a real browser."""
 
 import csv
+import hashlib
 import os
 import re
 import shutil
+import time
 from decimal import Decimal
 
 import pytest
@@ -614,3 +616,31 @@ def test_the_backing_panel_shows_the_verdict_and_what_is_wrong(cluster, page):
     page.route("**/v1/backing", alter(spoil))
     expect(backing).to_contain_text(re.compile("unbacked.*<b>one</b> unit.*compared: under repair"))
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_an_address_finds_its_account_with_both_dates_and_what_a_switch_spares(cluster, page):
+    def set_dates(collateral):
+        collateral["liens"][0] |= {"time_left": "2h", "time_to_end": "9h"}
+
+    key, client = cluster.trader(locked=500)
+    client.dead_mans_switch("50s")
+    checksum = hashlib.sha256(bytes.fromhex(key.public)).hexdigest()[:8]
+    page.route("**/collateral", alter(set_dates))
+    page.goto(f"{cluster.url}/#tw{key.public}{checksum}")
+    [lien] = eventually(lambda: rows(page, "Liens"))
+    assert (lien["Locked"], lien["Expires in"], lien["Returns by itself in"]) == ("500", "2h", "9h")
+    expect(panel(page, "Open orders")).to_contain_text("All but reduce-only stops")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_kept_statement_is_as_old_as_it_is_on_coming_back(cluster, page):
+    page.clock.install()
+    page.reload()
+    expect(panel(page, "Proof of backing")).to_contain_text("as of")
+    show_account(cluster, page, SecretKey.generate())
+    with cluster.paused("\0gateway\0"):
+        page.clock.pause_at(time.time() + 75)
+        page.evaluate("location.hash = ''")
+        notice = is_stale(page, "Proof of backing")
+        expect(notice).to_be_visible()
+        assert int(re.search(r"\d+", notice.inner_text())[0]) >= 70

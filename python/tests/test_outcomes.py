@@ -215,9 +215,8 @@ def test_the_collateral_is_what_an_honest_gateway_computes(cluster):
 
     def compare():
         ours, theirs = both()
-        spans = {"time_left", "renew_within"}
-        unsure = {"link_fresh", "end", "time_to_end"}
-        moving = {"ledgers": {"__all__": {"at"}}, "liens": {"__all__": {*spans, *unsure}}}
+        spans = {"time_left", "time_to_end", "renew_within"}
+        moving = {"ledgers": {"__all__": {"at"}}, "liens": {"__all__": {*spans, "link_fresh"}}}
         assert ours.model_dump(exclude=moving) == theirs.model_dump(exclude=moving)
         for one, other in zip(ours.liens, theirs.liens, strict=True):
             for name in spans:

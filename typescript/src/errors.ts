@@ -38,6 +38,8 @@ export class OutcomeUnknown extends TidewaterError {
   constructor(
     readonly signed: Signed,
     cause: string,
+    /** Whether the ledger is said to have forgotten its result, so that resending will not tell. */
+    readonly isForgotten = false,
   ) {
     super(`the command may or may not have run: ${cause}`);
   }

@@ -102,12 +102,16 @@ export class Gateways {
       const { response, json } = await attempt(url + path, request.clone());
       const readings = path.endsWith("/collateral") ? (json as { ledgers: Reading[] }).ledgers : [];
       const missing = readings.filter((it) => it.error).length;
-      if (missing || response.headers.has("tidewater-history-only"))
-        throw new Incomplete(response, missing);
+      if (missing || isHistoryOnly(response)) throw new Incomplete(response, missing);
       return response;
     };
     return this.ask(call, (it) => it instanceof Refused && OF_ONE_GATEWAY.includes(it.code));
   }
+}
+
+/** Whether a list ends at the last block stored, because its ledger was silent. */
+export function isHistoryOnly(response: Response): boolean {
+  return response.headers.get("tidewater-history-only") === "true";
 }
 
 /** The body of an answer. Any status but 200 has already been thrown. */

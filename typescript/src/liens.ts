@@ -16,6 +16,8 @@ export interface Sides {
   locks?: { lien: api.LienId; added: api.Amount }[];
   /** Whether either end of the link waits for a repair. */
   isFrozen: boolean;
+  /** What the venue counts on, if the ledger itself is silent. */
+  overtime?: api.Overtime;
 }
 
 interface Parts {
@@ -43,8 +45,10 @@ export function joinLiens(sides: Sides): api.LienWhereabouts[] {
 }
 
 function join(sides: Sides, id: api.LienId, parts: Parts): api.LienWhereabouts {
-  const [{ protocol, height, bound }, { lien = null, claim = null }] = [sides, parts];
+  const [{ protocol, height, bound, overtime }, { lien = null, claim = null }] = [sides, parts];
   const { asset, expiry } = (lien ?? claim)!;
+  const isInOvertime = !lien && overtime && expiry >= overtime.from;
+  const end = lien?.end ?? expiry + (isInOvertime ? overtime.heights : 0);
   const [pace, window] = [protocol?.pace, protocol?.seizure_window].map((it) =>
     Number(microseconds(it ?? "0s")),
   ) as [number, number];
@@ -57,10 +61,12 @@ function join(sides: Sides, id: api.LienId, parts: Parts): api.LienWhereabouts {
     id,
     asset,
     expiry,
+    end,
     lien,
     claim,
     link_fresh: bound?.fresh ?? null,
     time_left: between(height ?? bound?.upper, expiry),
+    time_to_end: between(height ?? bound?.upper, end),
     renew_within: isDue ? "0s" : between(sides.account && (bound?.upper ?? height), backingEnds),
     in_flight: sides.holdings && sides.account && sides.locks ? inFlight(sides, parts) : null,
   };

@@ -36,7 +36,7 @@ export type Report =
   | { type: "refused"; reason: Reason; envelope?: SignedAnswer }
   | { type: "unsent"; reason: Reason }
   | { type: "dropped"; wasOnlyShed: boolean }
-  | { type: "unknown"; cause: string };
+  | { type: "unknown"; cause: string; isForgotten?: boolean };
 
 /** How far a copy got. A command is overtaken if a later one's copy got further. */
 enum Fate {
@@ -90,10 +90,10 @@ function judge(
   if (message.status === 200 && done && fits(action, done))
     return [Fate.Decided, { type: "done", done, envelope }];
   if (!reason?.code || !(retry ?? envelope)) return [Fate.GivenUp];
-  const unknown: Report = { type: "unknown", cause: reason.message ?? reason.code };
+  const isForgotten = reason.code === "outcome_forgotten";
+  const unknown: Report = { type: "unknown", cause: reason.message ?? reason.code, isForgotten };
   // A deadline comes within range as time passes, and a proxy may have kept a copy.
-  if (reason.code === "deadline_too_far" || reason.code === "outcome_forgotten")
-    return [Fate.TurnedAway, unknown];
+  if (reason.code === "deadline_too_far" || isForgotten) return [Fate.TurnedAway, unknown];
   if (block != null) return [Fate.Decided, { type: "refused", reason, envelope }];
   if (reason.code === "overloaded") {
     const isDropped = opensRisk(action) && !entry.isInDoubt;

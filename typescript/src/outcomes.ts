@@ -38,7 +38,8 @@ export class Outcomes {
   /** What was done. Otherwise this throws `Refused` or `OutcomeUnknown`. */
   async decide(signed: Signed, report: Report, expires = 0): Promise<Done> {
     if (report.type === "unsent") throw new Refused(report.reason);
-    if (report.type === "unknown") throw new OutcomeUnknown(signed, report.cause);
+    if (report.type === "unknown")
+      throw new OutcomeUnknown(signed, report.cause, report.isForgotten);
     const { command } = signed;
     const [url, envelope] = [this.gateways.current, "envelope" in report && report.envelope];
     const isBelieved =
@@ -70,7 +71,7 @@ export class Outcomes {
     if ("done" in receipt) return receipt.done;
     const { error } = receipt;
     if (error.code === "outcome_forgotten")
-      throw new OutcomeUnknown(signed, error.message ?? error.code);
+      throw new OutcomeUnknown(signed, error.message ?? error.code, true);
     throw new Refused(turnedAway && error.code === "deadline_passed" ? turnedAway : error);
   }
 

@@ -78,7 +78,7 @@ class Survey {
       margin: account.value?.margin ?? null,
       ledgers,
       free: homes.flatMap((it) => it.holdings.value?.balances ?? []),
-      liens: liens.flat(),
+      liens: (await Promise.all(liens)).flat(),
       payouts: homes
         .flatMap((it) => unapplied(it.payouts, linkTo(it.overview, VENUE), "payout"))
         .map(({ payout: id, asset, amount }) => ({ id, asset, amount })),
@@ -121,13 +121,18 @@ class Survey {
     ];
   }
 
-  #liens(
+  async #liens(
     ledger: api.LedgerId,
     home: Home,
     overview: Part<"ledger">,
     account: Part<"account">,
-  ): api.LienWhereabouts[] {
+  ): Promise<api.LienWhereabouts[]> {
     const [link, back] = [linkTo(overview, ledger), linkTo(home.overview, VENUE)];
+    const hasClaims = account.value?.claims.some((it) => it.lien.startsWith(`${ledger}-`));
+    const overtime: Part<"overtime"> =
+      hasClaims && !home.holdings.at
+        ? await this.#read(VENUE, { type: "overtime", ledger }, 0)
+        : {};
     return joinLiens({
       ledger,
       protocol: (overview.value ?? home.overview.value)?.protocol,
@@ -139,6 +144,7 @@ class Survey {
       isFrozen:
         [link, back].some((it) => it?.frozen ?? it?.restating) ||
         !!(link && back && link.lane_epoch !== back.lane_epoch),
+      overtime: overtime.value,
     });
   }
 

@@ -163,7 +163,7 @@ test("the collateral is what an honest gateway computes", async () => {
   const settled = (it: Whereabouts) => it.liens.every((lien) => lien.in_flight?.locking === "0");
   const ours = await eventually(() => client.collateral().then((it) => (settled(it) ? it : null)));
   const theirs = await (await cluster.client({ key, trustsGateway: true })).collateral();
-  const spans = ["time_left", "renew_within"] as const;
+  const spans = ["time_left", "time_to_end", "renew_within"] as const;
   const steady = (it: Whereabouts): unknown =>
     JSON.parse(JSON.stringify(it), (name, value: unknown) =>
       ["at", "credit", "margin", ...spans].includes(name) ? !!value : value,
