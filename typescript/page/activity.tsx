@@ -8,13 +8,17 @@ import {
   type Position,
   orders,
 } from "../src/index.js";
+import { isHistoryOnly } from "../src/gateways.js";
+import { randomHex } from "../src/values.js";
 import { Amendment } from "./amendment.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { usePolled } from "./live.js";
-import { describe } from "./notices.js";
+import { describe } from "./outcomes.js";
 import { Choice, Panel, Table } from "./parts.js";
 import { SteadyButton } from "./steady-button.js";
+
+const FILLS_MAX = 200;
 
 export function Activity() {
   const { value, trouble } = useDesk().account;
@@ -70,6 +74,7 @@ function Positions() {
     const whole = format.unsigned(size);
     const order = orders.market(market, Number(size) < 0 ? "buy" : "sell", whole, {
       reduce_only: true,
+      client_id: randomHex(16),
     });
     return describe(await session.client.order(order), marketOf(market), whole);
   };
@@ -171,16 +176,15 @@ function Orders() {
 function Fills() {
   const { session, marketOf, revision } = useDesk();
   const read = async () => {
-    const params = { path: { account: session.account! }, query: { limit: 50 } };
+    const params = { path: { account: session.account! }, query: { limit: FILLS_MAX } };
     const { data, response } = await session.client.api.GET("/v1/accounts/{account}/fills", {
       params,
     });
-    const isPartial =
-      response.headers.has("tidewater-history-only") || data!.coverage.some((it) => it.gaps.length);
+    const isPartial = isHistoryOnly(response) || data!.coverage.some((it) => it.gaps.length);
     const fills = data!.items.flatMap(({ event, id, stamp, undone }) =>
       event.type === "fill" && !undone ? { ...event.fill, id, stamp } : [],
     );
-    return { fills, isPartial };
+    return { fills, isPartial, hasOlder: data!.next != null };
   };
   const { value, trouble } = usePolled("fills", read, 10_000, revision);
   if (trouble) return <p class="note warn">Fills cannot be read: {trouble}</p>;
@@ -209,6 +213,11 @@ function Fills() {
           Time: (it) => format.dateTime(it.stamp),
         }}
       />
+      {value?.hasOlder && (
+        <p class="note">
+          These are the latest fills. <code>tidewater statement</code> has all of them.
+        </p>
+      )}
     </>
   );
 }

@@ -4,8 +4,9 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { messageOf } from "../src/errors.js";
 import { type OpenOrder, orders } from "../src/index.js";
 import { useDesk } from "./desk.js";
-import { parseTyped } from "./format.js";
-import { describe } from "./notices.js";
+import { amount, parseTyped } from "./format.js";
+import { usePolled } from "./live.js";
+import { describeAmendment, reportOf } from "./outcomes.js";
 import { Field } from "./parts.js";
 import { requireNotReached } from "./ticket.js";
 
@@ -25,6 +26,8 @@ export function Amendment({
   };
   const [typed, setTyped] = useState(before);
   const [mistake, setMistake] = useState("");
+  const readReport = () => reportOf(session.client, session.account!, id);
+  const { value: report, trouble } = usePolled(String(id), readReport, 1_000);
   useEffect(() => dialog.current!.showModal(), []);
 
   type Label = keyof typeof before;
@@ -46,9 +49,12 @@ export function Amendment({
         );
       }
       if (Object.values(changes).some(Boolean)) {
-        sender.send(`Amend order ${id}`, async () =>
-          describe(await session.client.order(orders.modify(id, changes)), market),
-        );
+        sender.send(`Amend order ${id}`, async () => {
+          const result = await session.client.order(orders.modify(id, changes));
+          const hasEnded = result.type !== "placed" || !+result.open;
+          const last = hasEnded ? await readReport().catch(() => null) : null;
+          return describeAmendment(result, market, last?.partial ? undefined : last?.filled);
+        });
       }
       dialog.current!.close();
     } catch (error) {
@@ -73,7 +79,13 @@ export function Amendment({
         {before.Price && field("Price", "USD")}
         {before.Trigger && field("Trigger", "USD")}
         {field("Total", market.name, "unchanged")}
-        <p class="quiet">The total counts what has already filled.</p>
+        <p class="quiet">
+          The total counts what has already filled.
+          {report &&
+            !report.partial &&
+            !trouble &&
+            ` It is ${amount(report.order.size)}, of which ${amount(report.filled)} has filled.`}
+        </p>
         {mistake && (
           <p role="alert" class="sell">
             {mistake}

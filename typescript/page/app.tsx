@@ -24,18 +24,23 @@ export function App({ session }: { session: Session }) {
   const [desk, hash] = [useNewDesk(session), useHash()];
   const [picked, setPicked] = useState<{ market: number; price: string }>();
   const markets = desk.listings.value?.markets.filter((it) => it.status !== "delisted");
-  const listed = markets?.find((it) => encodeURIComponent(it.market.name) === hash) ?? markets?.[0];
+  const named = (it: ListedMarket) => encodeURIComponent(it.market.name).toLowerCase();
+  const listed = hash ? markets?.find((it) => named(it) === hash.toLowerCase()) : markets?.[0];
   if (!markets || !listed) {
     const { trouble } = desk.listings;
     // Liens age, and can be renewed, while the venue is down.
     return (
       <DeskContext.Provider value={desk}>
         <p class="splash">
-          {markets
-            ? "No market is open."
-            : trouble
-              ? `Waiting for the venue: ${trouble}`
-              : "Connecting…"}
+          {markets?.length ? (
+            <NoSuchMarket markets={markets} />
+          ) : markets ? (
+            "No market is open."
+          ) : trouble ? (
+            `Waiting for the venue: ${trouble}`
+          ) : (
+            "Connecting…"
+          )}
         </p>
         {session.account && (markets ?? trouble) && <Liens />}
         <Notices sender={desk.sender} />
@@ -76,6 +81,20 @@ export function App({ session }: { session: Session }) {
   );
 }
 
+function NoSuchMarket({ markets }: { markets: ListedMarket[] }) {
+  return (
+    <span>
+      No open market has the name in this address. Choose one:
+      {markets.map(({ market }) => (
+        <span key={market.id}>
+          {" "}
+          <a href={`#${encodeURIComponent(market.name)}`}>{market.name}</a>
+        </span>
+      ))}
+    </span>
+  );
+}
+
 function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMarket }) {
   const { prices, listings } = useDesk();
   const { market, status, doubt } = listed;
@@ -88,10 +107,10 @@ function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMa
       : doubt
         ? `price ${doubt.type}`
         : "live";
-  useEffect(
-    () => void (document.title = `${mark} ${market.name} · Tidewater`),
-    [mark, market.name],
-  );
+  // A title cannot turn grey, so it has the mark only while that is current.
+  const isCurrent = isLive && !doubt;
+  const title = `${isCurrent ? `${mark} ` : ""}${market.name} · Tidewater`;
+  useEffect(() => void (document.title = title), [title]);
   return (
     <header class="top">
       <h1>Tidewater</h1>
@@ -107,8 +126,9 @@ function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMa
         ))}
       </select>
       <Figures
+        isStale={!isLive}
         of={{
-          Mark: <strong>{mark}</strong>,
+          Mark: <strong class={isLive && doubt ? "stale" : undefined}>{mark}</strong>,
           "Funding, 8 h": format.percent(listed.funding_rate),
           "Open interest": `${format.amount(listed.open_interest)} ${market.name}`,
         }}

@@ -26,19 +26,24 @@ export function Liens() {
   const nameOf = (id: AssetId) => assetOf(id)?.name ?? `asset ${id}`;
   const keeperOf = (asset: AssetId) => {
     const now = value?.ledgers.find((it) => it.ledger === assetOf(asset)?.ledger)?.at?.stamp ?? 0;
-    return value?.keepers.find((it) => it.asset === asset && it.until > now);
+    const keeper = value?.keepers.find((it) => it.asset === asset && it.until > now);
+    return keeper && !session.formerAgents.includes(keeper.key) ? keeper : undefined;
   };
   const liens = value?.liens
     .map((it) => ({ ...it, left: Number(microseconds(it.time_left ?? "0s")) }))
     .sort((a, b) => a.left - b.left);
   const unkept = [...new Set(liens?.map((it) => it.asset))].filter((it) => !keeperOf(it));
+  const overdue = liens?.filter((it) => it.claim?.stage === "expiring" && !it.in_flight?.extension);
+  const neglected = [...new Set(overdue?.map((it) => it.asset))].filter(
+    (it) => (keeperOf(it)?.key ?? session.agent) !== session.agent,
+  );
   const silent = value?.ledgers.filter((it) => it.error).map((it) => `${it.name} did not answer`);
 
   const renewal = ({ id, asset, lien }: LienWhereabouts) => {
     const [keeper, title] = [keeperOf(asset), `Renew lien ${id}`];
     // An asset has one keeper, so approving this browser would stop the other.
     if (keeper && keeper.key !== session.agent)
-      return <span class="quiet">Another keeper renews it</span>;
+      return <span class="quiet">Another key is its keeper</span>;
     const renew = async () => {
       await session.client.extend(id, keeper!.lien_life_max);
       return `It now lasts ${format.duration(keeper!.lien_life_max)}.`;
@@ -64,7 +69,8 @@ export function Liens() {
           Credit: (it) => format.dollars(it.claim?.credit),
           Stage: (it) => (value?.ledgers[0]?.at ? <Stage {...it} /> : format.NONE),
           "Renew within": (it) => format.duration(it.renew_within),
-          "Time left": (it) => format.duration(it.time_left),
+          "Expires in": (it) => format.duration(it.time_left),
+          "Returns within": (it) => format.duration(it.time_to_end),
           "": renewal,
         }}
       />
@@ -75,6 +81,15 @@ export function Liens() {
             else.
           </p>
           <OwnersCommand line={keeperCommand(session.agent, unkept.map(nameOf))} />
+        </div>
+      )}
+      {neglected.length > 0 && (
+        <div class="note warn">
+          <p>
+            Its keeper has not renewed a lien in time. To replace that keeper with this browser, run
+            this.
+          </p>
+          <OwnersCommand line={keeperCommand(session.agent, neglected.map(nameOf))} />
         </div>
       )}
     </Panel>

@@ -31,9 +31,12 @@ export function usePolled<T>(
 ): Live<T> {
   const [live, change] = useLive<T>(source);
   const poll = useMemo(() => {
-    let [isReading, isWanted] = [false, false];
+    let [isReading, isWanted, readAt] = [false, false, Infinity];
     return async () => {
       isWanted = source !== undefined && !document.hidden;
+      // A hidden tab reads nothing, so it may be shown again with old figures.
+      if (isWanted && !isReading && Date.now() - readAt > everyMs + STALE_MS)
+        change({ trouble: "it is being read again" });
       while (isWanted && !isReading) {
         [isReading, isWanted] = [true, false];
         const timer = setTimeout(() => change({ trouble: "no answer in time" }), STALE_MS);
@@ -43,7 +46,7 @@ export function usePolled<T>(
           change({ trouble: messageOf(error) });
         }
         clearTimeout(timer);
-        isReading = false;
+        [isReading, readAt] = [false, Date.now()];
       }
     };
   }, [source]);

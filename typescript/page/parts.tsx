@@ -81,9 +81,15 @@ export function Field({ label, unit, value, onInput, placeholder = "0" }: FieldP
   );
 }
 
-export function Figures({ of }: { of: Record<string, ComponentChildren> }) {
+export function Figures({
+  of,
+  isStale,
+}: {
+  of: Record<string, ComponentChildren>;
+  isStale?: boolean;
+}) {
   return (
-    <dl>
+    <dl class={isStale ? "stale" : undefined}>
       {Object.entries(of).map(([name, value]) => (
         <div key={name}>
           <dt>{name}</dt>

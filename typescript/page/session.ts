@@ -17,6 +17,8 @@ export interface Session {
   client: Client;
   /** The public half of this browser's key. */
   agent: Key;
+  /** The keys that it has deleted by signing out. */
+  formerAgents: Key[];
   account?: Key;
   unsettled: Unsettled;
   /** Shows the account with this key or address. */
@@ -37,18 +39,22 @@ export async function openSession(): Promise<Session> {
   const [keySlot, accountSlot] = [`tidewater/${id}/key`, `tidewater/${id}/account`];
   const [key, account] = await Promise.all([storedKey(keySlot), get<Key>(accountSlot)]);
 
+  const formerSlot = `tidewater/${id}/former-keys`;
+  const formerAgents = (await get<Key[]>(formerSlot)) ?? [];
+
   const tabs = new BroadcastChannel(accountSlot);
   tabs.onmessage = () => location.reload();
   const reloadAllTabs = () => {
     tabs.postMessage(null);
     location.reload();
   };
-  const unsettled = new Unsettled(`tidewater/${id}/unsettled/${key.publicKey}/${account}`);
+  const unsettled = new Unsettled(`tidewater/${id}/unsettled`);
   const beforeSending = unsettled.keep.bind(unsettled);
   return {
     client: await Client.connect(urls, { ...options, key, account, beforeSending }),
     unsettled,
     agent: key.publicKey,
+    formerAgents,
     account,
     async open(name) {
       const owner = await accountNamed(name, key.publicKey);
@@ -56,6 +62,7 @@ export async function openSession(): Promise<Session> {
       reloadAllTabs();
     },
     async signOut() {
+      await update<Key[]>(formerSlot, (known = []) => [...known, key.publicKey]);
       await Promise.all([del(keySlot), del(accountSlot)]);
       reloadAllTabs();
     },

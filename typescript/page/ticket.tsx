@@ -11,10 +11,12 @@ import {
   type Trigger,
   orders,
 } from "../src/index.js";
+import { randomHex } from "../src/values.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
+import { liquidationPriceOnceFilled } from "./liquidation.js";
 import { usePolled } from "./live.js";
-import { describe } from "./notices.js";
+import { describe } from "./outcomes.js";
 import { Choice, Field, Figures, Panel } from "./parts.js";
 
 const TYPES = { market: "Market", limit: "Limit", stop: "Stop", take_profit: "Take profit" };
@@ -126,9 +128,9 @@ export function Ticket({ market, picked }: { market: Market; picked?: { price: P
     if (!order) return;
     // A second click must not repeat an order, least of all one whose outcome is unknown.
     edit({ size: "" });
-    sender.send(title, async () =>
-      describe(await session.client.order(orders.place(order)), market, order.size),
-    );
+    // The history can find it by this id, once the ledger has forgotten its result.
+    const named = orders.place({ ...order, client_id: randomHex(16) });
+    sender.send(title, async () => describe(await session.client.order(named), market, order.size));
   };
   const check = (label: string, name: "reduceOnly" | "postOnly") => (
     <label>
@@ -232,7 +234,7 @@ function Estimate({
 }) {
   const { session, prices, account, revision } = useDesk();
   const source = session.account && JSON.stringify(order);
-  const { value: preview } = usePolled(
+  const { value: preview, trouble: unread } = usePolled(
     source,
     () => session.client.preview([orders.place(order!)]),
     2_000,
@@ -247,6 +249,12 @@ function Estimate({
     ("price" in order.kind
       ? order.kind.price
       : (order.trigger?.mark ?? prices.value?.marks.get(market.id)));
+  const trouble = unread ?? (order && (prices.trouble ?? account.trouble));
+  const open = result?.type === "placed" ? +result.open : 0;
+  const liquidation =
+    after && order && open
+      ? liquidationPriceOnceFilled(after, market, order, open, Number(price))
+      : after?.positions.find((it) => it.market === market.id)?.liquidation_price;
   const fee = (name: "taker_fee" | "maker_fee") =>
     format.percent(Math.min(+market[name], +(account.value?.fee_tier ?? market)[name]));
   return (
@@ -256,12 +264,14 @@ function Estimate({
           It would be refused: {refusal.message}
         </p>
       )}
+      {trouble && <p class="warn">Not current: {trouble}</p>}
       <Figures
+        isStale={!!trouble}
         of={{
           "Order value": format.dollars(order && price && Number(price) * Number(order.size)),
           "Free margin after": format.dollars(after?.margin.free),
-          "Liquidation price": format.price(
-            after?.positions.find((it) => it.market === market.id)?.liquidation_price,
+          [open ? "Liquidation price once filled" : "Liquidation price"]: format.price(
+            liquidation,
             market,
           ),
           ...(slippage && { "Slippage limit": format.percent(slippage) }),

@@ -1,5 +1,5 @@
 /**
- * The commands whose outcomes this browser has yet to learn. They outlast a reload and a closed tab.
+ * The commands whose outcomes this browser has yet to learn. They outlast a reload, a closed tab and a sign-out.
  *
  * Each belongs to one tab, which holds a lock for as long as it is open. Otherwise a tab could resend
  * a command that another is about to call refused. Once that tab is gone, every other takes it on.

@@ -14,11 +14,14 @@ import { PAGE_FOLDER, buildPage } from "../scripts/page.js";
 import {
   type Account,
   type Listings,
+  type OrderReport,
+  type Whereabouts,
   SecretKey,
   addressOf,
   orders,
   subAccountKey,
 } from "../src/index.js";
+import { sleep } from "../src/time.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
@@ -72,6 +75,12 @@ function resultOf(page: Page, act: () => Promise<void>): Promise<string> {
     await button(page, "Dismiss").click();
     return /Not done: .*deadline/.test(text) ? undefined : text;
   });
+}
+
+async function signOut(page: Page): Promise<void> {
+  await page.locator("summary").first().click();
+  await button(page, /^Sign out/).click();
+  await field(page, "Address").waitFor();
 }
 
 async function buy(page: Page, size: string): Promise<void> {
@@ -467,8 +476,158 @@ test("the page does not offer to replace another keeper", async (context) => {
     `tidewater keeper approve ${(await SecretKey.generate()).publicKey} SALT=5`,
     file,
   );
-  await see(panel(page, "Liens"), "Another keeper renews it");
+  await see(panel(page, "Liens"), "Another key is its keeper");
   assert.equal(await page.getByText("tidewater keeper approve").count(), 0);
+});
+
+test("a keeper that signing out has deleted is not said to renew anything", async (context) => {
+  const page = await visit(context);
+  const { key, file } = await signIn(page);
+  const approve = async () => {
+    await cluster.shell(await panel(page, "Liens").locator("pre").innerText(), file);
+    await eventually(() => button(page, "Renew").isEnabled());
+  };
+  await approve();
+  await signOut(page);
+  await openAccount(page, await addressOf(key.publicKey));
+  await see(panel(page, "Liens"), "tidewater keeper approve");
+  assert.equal(await page.getByText("Another key").count(), 0);
+  await approve();
+});
+
+test("a lien shows both of its dates", async (context) => {
+  const page = await visit(context);
+  await page.route(/\/collateral$/, async (route) => {
+    const response = await route.fetch();
+    const json = (await response.json()) as Whereabouts;
+    for (const it of json.liens) [it.time_left, it.time_to_end] = ["2h", "1day 2h"];
+    await route.fulfill({ response, json });
+  });
+  await signIn(page);
+  await see(page.locator('[data-label="Expires in"]'), /^2h$/);
+  await see(page.locator('[data-label="Returns within"]'), "1d 2h");
+});
+
+test("every old figure turns grey, and the title drops the mark", async (context) => {
+  const gateway = await cluster.gateway();
+  const page = await visit(context, `${gateway.url}/trade`);
+  await signIn(page);
+  await field(page, "Size").fill("0.1");
+  await eventually(async () => /^[\d,.]+ BTC/.test(await page.title()));
+  await eventually(async () => !(await page.locator(".stale").count()));
+  gateway.process.kill("SIGSTOP");
+  context.after(() => void gateway.process.kill("SIGKILL"));
+  await see(page.locator("header dl.stale"), "Mark");
+  await see(panel(page, "New order").locator("dl.stale"), "Free margin after");
+  await eventually(async () => (await page.title()) === "BTC · Tidewater");
+});
+
+test("a tab that is shown again calls no old figure current", async (context) => {
+  const page = await visit(context);
+  await page.clock.install();
+  await signIn(page);
+  const setHidden = (value: boolean) =>
+    page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, value);
+  await setHidden(true);
+  await sleep(1_000);
+  await page.route(/v1\/accounts\/\w+$/, () => {});
+  await page.clock.pauseAt(Date.now() + 60_000);
+  await setHidden(false);
+  // No timer runs, so no time limit can be the cause.
+  await see(panel(page, "Margin"), "Not current: it is being read again");
+});
+
+test("the liquidation price counts an order that would rest", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  await resultOf(page, () => buy(page, "0.1"));
+  const price = Math.round(0.97 * Number((await client.listings()).markets[0]!.mark));
+  await button(page, "Limit").click();
+  await field(page, "Price").fill(String(price));
+  await field(page, "Size").fill("0.5");
+  const figure = page.locator("dt", { hasText: "Liquidation price once filled" }).locator("+ dd");
+  const shown = Number((await figure.innerText()).replaceAll(",", ""));
+
+  // At that mark, with both parts held, equity is the maintenance margin.
+  const [{ margin, positions }, { markets }] = [await client.account(), await client.listings()];
+  const equity = +margin.credit + +margin.cash + 0.6 * shown - +positions[0]!.cost - 0.5 * price;
+  const maintenance = 0.6 * shown * +markets[0]!.market.maintenance_margin;
+  assert.ok(Math.abs(equity - maintenance) < 0.02 * maintenance, `${shown}: ${equity}`);
+});
+
+test("a whole history has no warning, and lists every fill", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  let count = 0;
+  while (count < 61) count += +("filled" in (await client.order(orders.market(0, "buy", "0.001"))));
+  await button(page, "Fills").click();
+  await button(page, /^Show more of 6\d$/).waitFor();
+  assert.equal(await page.getByText("incomplete").count(), 0);
+});
+
+test("an amendment to less than has filled says what filled", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  const mark = Number((await client.listings()).markets[0]!.mark);
+  await client.order(orders.limit(0, "buy", "0.01", (0.97 * mark).toFixed(0)));
+  // The cluster's maker would get any fill first, so the two answers are altered.
+  await page.route(/\/orders\/\d+$/, async (route) => {
+    const response = await route.fetch();
+    const json = { ...((await response.json()) as OrderReport), filled: "0.006" };
+    await route.fulfill({ response, json });
+  });
+  const ended = { type: "placed", order: 1, filled: "0", notional: "0", open: "0" };
+  await page.routeWebSocket(/feeds/, (socket) => {
+    socket.connectToServer().onMessage((message) => {
+      socket.send(
+        String(message).replace(/"results":\[.*?\]/, `"results":[${JSON.stringify(ended)}]`),
+      );
+    });
+  });
+  await page.reload();
+  await button(page, "Open orders (1)").click();
+  await button(page, "Amend").click();
+  await see(page.getByRole("dialog"), "It is 0.01, of which 0.006 has filled.");
+  await field(page, "Total").fill("0.005");
+  await button(page, "Save").click();
+  await see(page.getByRole("log"), "0.006 had filled, and the rest was cancelled.");
+});
+
+test("an outcome that the ledger has forgotten comes from the history, even after signing out", async (context) => {
+  const page = await visit(context);
+  let hasForgotten = false;
+  await page.routeWebSocket(/feeds/, (socket) => {
+    socket.connectToServer().onMessage((message) => {
+      const { type, id } = JSON.parse(String(message)) as { type: string; id: number };
+      const body = { error: { code: "outcome_forgotten" }, retry: "check" };
+      if (type !== "result") socket.send(message);
+      else if (hasForgotten) socket.send(JSON.stringify({ type, id, status: 410, body }));
+    });
+  });
+  await page.reload();
+  const { client } = await signIn(page);
+  await button(page, "Stop").click();
+  await field(page, "Trigger").fill("900000");
+  await buy(page, "0.1");
+  await eventually(async () => (await client.account()).orders.length);
+  await signOut(page);
+  await see(page, "Do not repeat it yet");
+  hasForgotten = true;
+  await see(page.getByRole("log"), "The history shows it as open, with 0 of 0.1 filled.");
+  assert.deepEqual(await page.evaluate(() => Object.keys(localStorage)), []);
+});
+
+test("an address with an unknown market opens no other market", async (context) => {
+  const page = await visit(context, `${cluster.url}/trade/#eth`);
+  await eventually(async () => (await page.title()).includes("ETH"));
+  await page.goto(`${cluster.url}/trade/#DOGE`);
+  await see(page, "No open market has the name");
+  assert.equal(await panel(page, "New order").count(), 0);
+  await page.getByRole("link", { name: "ETH" }).click();
+  await panel(page, "New order").waitFor();
 });
 
 test("a lien can be renewed while the venue does not answer", async (context) => {
@@ -564,11 +723,10 @@ test("it trades from the trader's own host, and settles an unknown outcome once"
   await field(page, "Trigger").fill("900000");
   await buy(page, "0.1");
   await eventually(async () => (await client.account()).orders.length);
-  // Past the time for which the page asks by itself.
+  // It goes on asking by itself, however long that takes.
   await page.clock.fastForward(36_000);
-  await see(page, "Do not repeat it yet");
+  await see(page, /Do not repeat it yet.* Its size was 0.1, and its deadline was/);
   losesResults = false;
-  await button(page, "Find out").click();
   await see(page, "0.1 is open");
   assert.equal((await client.account()).orders.length, 1);
 

@@ -13,8 +13,8 @@ const STAGE_TONES = { backing: "good", expiring: "warn", lapsed: "bad" };
 const wide = { wide: true };
 
 export function accountPanels(key) {
-  if (!/^[0-9a-f]{64}$/i.test(key)) {
-    return [panel("Account", () => noAccount("A key is 64 digits from 0 to 9 and a to f."), wide)];
+  if (!/^([0-9a-f]{64}|tw[0-9a-f]{72})$/i.test(key)) {
+    return [panel("Account", () => noAccount("A key is 64 digits from 0 to 9 and a to f. An address is tw and 72 of them."), wide)];
   }
   const path = `accounts/${key}`;
   const named = (load, draw) => async (view) => draw(...(await Promise.all([load(), names()])), view);
@@ -91,7 +91,8 @@ function liens(collateral, name, view) {
     "Claim": (it) => amount(orZeroIf(answered(0), it.claim?.amount)),
     "Credit": (it) => dollars(orZeroIf(answered(0), it.claim?.credit)),
     "Stage": stage,
-    "Returns by itself in": (it) => duration(it.time_left),
+    "Expires in": (it) => duration(it.time_left),
+    "Returns by itself in": (it) => duration(it.time_to_end),
     "Renew within": (it) => (it.claim || !answered(0) ? duration(it.renew_within) : ""),
     "In flight": (it) => it.in_flight && inFlight(it.in_flight),
   }, { view, key: (it) => it.id, whenEmpty: none(collateral) });
@@ -146,7 +147,8 @@ function orders(account, name, view) {
     Price: ({ order }) => price(order.kind.price) ?? "market",
     Terms: (it) => element("span", { class: "prose" }, terms(it).filter(Boolean).join(", ")),
   }, { view, key: (it) => it.id });
-  return stack(lines, account.cancel_at ? note(`All will be cancelled at ${time(account.cancel_at)}.`) : "");
+  const when = account.cancel_at && `All but reduce-only stops and take-profits will be cancelled at ${time(account.cancel_at)}.`;
+  return stack(lines, when ? note(when) : "");
 }
 
 function agents(account) {

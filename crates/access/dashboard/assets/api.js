@@ -8,8 +8,8 @@ const TIMEOUT_MS = 7000;
 const QUEUES = { "risk": "venue", "risk/caps": "venue", "listings": "venue", "risk/accounts": "copy" };
 
 const recent = new Map();
-/** The gateway's clock at its last answer, as a stamp. */
-let gatewayTime = 0;
+/** How many milliseconds the gateway's clock was ahead of this one at its last answer. */
+let gatewayLead = 0;
 
 /** The JSON at `path`. Panels that ask for the same path in one round share the request. */
 export function get(path, timeout = TIMEOUT_MS) {
@@ -25,8 +25,8 @@ export function get(path, timeout = TIMEOUT_MS) {
 /** A ledger's answer to a query. */
 export const read = async (path, timeout) => (await get(path, timeout)).value;
 
-/** How many milliseconds old a stamp was at the gateway's last answer. */
-export const ageAtGateway = (stamp) => (gatewayTime - stamp) / 1000;
+/** How many milliseconds old a stamp is now, by the gateway's clock. */
+export const ageAtGateway = (stamp) => Date.now() + gatewayLead - stamp / 1000;
 
 /**
  * A browser has six connections to a gateway, for all its tabs together. So requests that may hang
@@ -42,7 +42,8 @@ async function fetchJson(path, signal) {
   const response = await inTurn(path, signal, send).catch(() => {
     throw new Error(signal.aborted ? "no answer in time" : "the gateway cannot be reached");
   });
-  gatewayTime = Date.parse(response.headers.get("date")) * 1000 || gatewayTime;
+  const lead = Date.parse(response.headers.get("date")) - Date.now();
+  if (!Number.isNaN(lead)) gatewayLead = lead;
   const body = await response.json().catch(() => null);
   if (!response.ok || !body) throw new Error(body?.error?.message ?? `HTTP ${response.status}`);
   return body;

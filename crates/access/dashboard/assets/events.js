@@ -45,7 +45,7 @@ export function describe(event, name, expiry, refund) {
       if (REPEATED_CASH_REASONS.includes(type)) return null;
       const detail = {
         funding: () => name.market(market),
-        late_seizure: () => `seizure ${seizure} came after its lien's expiry, and is reversed`,
+        late_seizure: () => `seizure ${seizure} came after its lien's end, and is reversed`,
         payout_cut: () => `what payout ${payout} lost to a deficit, or to rounding`,
         restated: () => `a repair or a repriced seizure made a difference in ${name.asset(asset)}`,
         write_down: () => "this balance's share of the insurance fund's loss",

@@ -55,15 +55,16 @@ function rowsOf(items, name, expiry) {
   });
 }
 
-/** Words a lien's expiry, as a time if its ledger answers. */
+/** Words a lien's expiry and end, as times if its ledger answers. */
 async function expiries(path) {
   const [{ protocol }, collateral] = await Promise.all([deployment(), get(`${path}/collateral`).catch(() => null)]);
   const units = { s: 1e6, ms: 1e3, us: 1 };
   const pace = [...protocol.pace.matchAll(/(\d+)(\w+)/g)].reduce((all, [, n, unit]) => all + n * units[unit], 0);
-  return ({ id, expiry }) => {
+  return ({ id, expiry, end }) => {
     const now = collateral?.ledgers[parseInt(id)]?.at;
-    const about = now ? ` (about ${time(now.stamp + (expiry - now.height) * pace).replace(/:\d\d UTC/, " UTC")})` : "";
-    return `height ${count(expiry)}${about}`;
+    const about = (height) => time(now.stamp + (height - now.height) * pace).replace(/:\d\d UTC/, " UTC");
+    const when = (height) => `height ${count(height)}${now ? ` (about ${about(height)})` : ""}`;
+    return end ? `${when(expiry)}, and returns by ${when(end)} at the latest` : when(expiry);
   };
 }
 

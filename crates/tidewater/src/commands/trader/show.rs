@@ -44,9 +44,10 @@ pub fn account(account: &Account, labels: &Labels) -> String {
         let rows = account.agents.iter().map(|agent| [agent.key.to_string(), time(agent.until)]);
         sections.push(table(["AGENT", "UNTIL"], rows));
     }
-    sections.extend(
-        account.cancel_at.map(|at| format!("All orders will be cancelled at {}.", time(at))),
-    );
+    sections.extend(account.cancel_at.map(|at| {
+        let spared = "reduce-only stops and take-profits";
+        format!("All orders but {spared} will be cancelled at {}.", time(at))
+    }));
     sections.extend(super::preferences::lines(&account.preferences, labels));
     if let Some(FeeTier { taker_fee, maker_fee, .. }) = account.fee_tier {
         let volume = account.volume.this_period.max(account.volume.last_period);
