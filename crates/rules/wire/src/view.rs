@@ -70,6 +70,8 @@ pub enum Query {
     RepairPrices,
     /// From version 6: the overtime that a collateral `ledger` gives, or that the venue counts on there.
     Overtime { ledger: LedgerId },
+    /// Either ledger: what it waits for, if a restore has closed it.
+    Reopening,
 }
 
 /// The answer to a [`Query`].
@@ -109,6 +111,7 @@ pub enum View {
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
     Overtime(Overtime),
+    Reopening(Option<Reopening>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -428,9 +431,7 @@ pub enum Pause {
     Sweep,
     #[strum(to_string = "while it writes down a deficit")]
     WriteDown,
-    #[strum(
-        to_string = "after a restore, until its links are repaired and earlier commands have expired"
-    )]
+    #[strum(to_string = "after a restore, until its operators reopen it")]
     Restored,
 }
 
