@@ -1,7 +1,9 @@
 """Each kind of lie, told by a gateway that stands before a real one."""
 
 import json
+import subprocess
 import threading
+import tomllib
 import urllib.error
 import urllib.request
 from contextlib import suppress
@@ -9,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from conftest import eventually, patiently, running_cluster
+from conftest import PROGRAM, eventually, patiently, running_cluster
 from tidewater import (
     Client,
     FalseAnswer,
@@ -17,6 +19,7 @@ from tidewater import (
     Refused,
     SecretKey,
     Unreachable,
+    mandates,
     models,
     orders,
 )
@@ -240,3 +243,25 @@ def test_a_pinned_client_trades_a_market_that_was_listed_later(tmp_path_factory)
         pinned.listings()
         cluster.propose("list-market", "DOGE")
         assert eventually(lambda: pinned.order(orders.cancel_all(pinned.market("DOGE"))))
+
+
+def test_real_mandates_name_a_new_replica_and_an_old_file_still_serves(tmp_path_factory, tmp_path):
+    with running_cluster(tmp_path_factory) as cluster:
+        founded = tomllib.loads(text := (cluster.folder / "deployment.toml").read_text())
+        (old_file := tmp_path / "old.toml").write_text(text)
+        new = ["init", "replica", "--keys", "keys", "--host", "127.0.0.1", "--port", "1"]
+        subprocess.run([PROGRAM, *new, "--out", "new.card"], cwd=tmp_path, check=True)
+        first = founded["ledger"][0]["operators"]
+        cluster.propose("operators", ",".join([*first[:3], first[4], first[3]]))
+        cluster.propose("replace-replica", "4", tmp_path / "new.card")
+
+        def ask():
+            body = json.dumps({"nonce": "0" * 32}).encode()
+            with urllib.request.urlopen(f"{cluster.url}/v1/ledgers/0/replicas", body) as answer:
+                return json.load(answer)["mandates"]
+
+        given = eventually(lambda: it if len(it := ask()) == 2 else None)
+        assert mandates._is_based(given[0]["command"], first)
+        [(seat, holder)] = mandates.holders(given, founded["id"], 0, first)
+        assert (seat, holder["generation"] > 0) == (4, True)
+        cluster.client(SecretKey.generate(), deployment=old_file).margin()

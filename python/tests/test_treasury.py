@@ -146,7 +146,7 @@ def test_with_the_venue_down_free_funds_move_and_the_keeper_renews_nothing(
         status, printed = run_keeper(cluster, tmp_path, key)
         closing = client.statement(collateral=True).splitlines()[-1]
     cluster.wait_until_healthy()
-    assert (status, "the last lien returns by itself in 1h 5" in printed) == (1, True)
+    assert (status, "the last lien returns by itself in 1day 1h" in printed) == (1, True)
     assert ",closing,SALT,,,7,100," in closing
     assert [it.lien for it in client.collateral().liens] == [before.lien]
 

@@ -12,6 +12,7 @@ import {
   type Whereabouts,
   microseconds,
 } from "../src/index.js";
+import { holders } from "../src/mandates.js";
 import { Cluster, eventually } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -173,4 +174,21 @@ test("the collateral is what an honest gateway computes", async () => {
     const [one, other] = [ours, theirs].map((it) => Number(microseconds(it.liens[0]![name]!)));
     assert.ok(Math.abs(one! - other!) < 30e6, name);
   }
+});
+
+test("real mandates name a new replica, and the old file still serves", async () => {
+  const { client } = await cluster.trader();
+  await cluster.shell(`keys=tidewater-data/keys/operator-saltmarsh
+    tidewater init replica --keys new-keys --host 127.0.0.1 --port 1 --out new.card
+    tidewater operator propose --ledger saltmarsh --key $keys-0.key --out seat replace-replica 4 new.card
+    for it in 1 2; do tidewater operator sign seat --key $keys-$it.key; done
+    tidewater operator submit seat`);
+  const { value: mandates } = await client.query(1, { type: "mandates" });
+  const { id: deployment, ledger } = client.deployment;
+  const named = await holders(mandates, { deployment, ledger: 1 }, ledger[1]!.operators);
+  assert.deepEqual(
+    named.map(([seat]) => seat),
+    [4],
+  );
+  assert.equal((await (await cluster.client()).query(1, { type: "supply" })).value.length, 1);
 });
