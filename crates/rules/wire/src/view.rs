@@ -72,6 +72,8 @@ pub enum Query {
     Overtime { ledger: LedgerId },
     /// Either ledger: what it waits for, if a restore has closed it.
     Reopening,
+    /// Venue, from version 6: when each price reporter last reported.
+    Reporters,
 }
 
 /// The answer to a [`Query`].
@@ -112,6 +114,17 @@ pub enum View {
     RepairPrices(Vec<AssetPrice>),
     Overtime(Overtime),
     Reopening(Option<Reopening>),
+    Reporters(Vec<ListedReporter>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ListedReporter {
+    pub key: Key,
+    /// When its newest report was made, if it has made any.
+    pub reported_at: Option<Stamp>,
+    /// Whether it has no report that is recent enough to count.
+    pub silent: bool,
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
