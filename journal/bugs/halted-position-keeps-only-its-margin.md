@@ -6,10 +6,8 @@
 
 **Cause.** A position with no sure price cannot be closed, and a lien expires without the venue's consent. The last seizure keeps initial margin and any loss that has been reported, but nothing for a later fall.
 
-**Not fixed.** Selling enough of the claim to cover the position's whole value was built. It paid the winner, and broke eleven other tests.
-A trader whose lien lapses in any halt then has its collateral sold, and pays the conversion fee on it. That makes [a rare bug](wrong-mark-sells-a-lapsed-claim.md) the usual case.
+**Fix.** [Overtime](../overtime.md). The claim waits for the market, and nothing is sold. It remains for a halt that outlasts the overtime.
 
-**Left to try.** Hold the rest of the claim, and return what is not needed. Held units wait only for their own asset's price today, and give no solvency.
-They would have to wait for their owner's marks, count in the sweep, and be settled by a repair.
+**What failed on the way.** Selling enough of the claim to cover the position's whole value paid the winner, but sold the collateral of anyone whose lien lapsed in a halt.
 
-**Test.** `a_halted_position_pays_for_a_fall_that_follows_its_liens_expiry` is expected to fail.
+**Test.** `a_halted_position_pays_for_a_fall_that_follows_its_liens_expiry`.

@@ -6,9 +6,9 @@
 
 **Cause.** A grace excuses a lien that may have expired for only 30 s, or a tenth of the seizure window.
 
-**Why it stays.** Until the link answers, the venue gets the same blocks whether that ledger stopped too, or ran on and gave the collateral back. So a rule that keeps this position also keeps one with nothing behind it.
-Margin must be backed, so the position is closed, at no fee.
+**Fix.** [Overtime](../overtime.md). A lien that has only expired is still there, so the grace excuses it. It remains for an outage that outlasts the overtime too: until the link answers,
+the venue cannot tell a ledger that stopped from one that gave the collateral back.
 
-**What failed.** Excusing such a lien until its link answers or its grace ends was built. It kept the trader, and brought back [the bug](grace-outlives-lien.md) that had left $8,045 of bad debt. Five tests of expired liens failed.
+**What failed on the way.** Excusing a lien that may have ended brought back [the bug](grace-outlives-lien.md) that had left $8,045 of bad debt.
 
-**Test.** `a_ledger_that_stopped_for_longer_than_a_lien_may_return_at_any_time_in_the_grace` is expected to fail.
+**Test.** `a_ledger_that_stopped_for_longer_than_a_lien_may_return_at_any_time_in_the_grace`.

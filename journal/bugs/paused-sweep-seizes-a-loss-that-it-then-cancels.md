@@ -11,9 +11,6 @@ Making it wait as a solvent one does was tried, and [stopped the seizures of a c
 
 **Cost:** That seizure comes up to one sweep later, and a bankrupt account may pay in several. Neither was measured at full size.
 
-**What is left:** An account with a lapse still pays at once, since its lien could expire before the sweep ends. If deleveraging then cuts its loss, it keeps the difference as cash.
-Making it wait would take the sweep's length off its seizure window, and a sweep can itself wait for a price. An outage of less than a window could then leave bad debt.
-The cut is not known until the sweep reaches it, so backing comes first. Paying no more than the lapsed claims would fetch could narrow this, and has not been tried.
-`a_long_sweep_seizes_no_loss_that_it_then_cancels_from_an_account_with_a_lapse` is expected to fail.
+From version 6 an account with a lapse waits too, unless its lien is near the end of its [overtime](../overtime.md).
 
-**Test:** `a_long_sweep_seizes_no_loss_that_it_then_cancels` and `a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves`.
+**Test:** `a_long_sweep_seizes_no_loss_that_it_then_cancels`, `a_long_sweep_seizes_no_loss_that_it_then_cancels_from_an_account_with_a_lapse` and `a_long_sweep_seizes_no_more_than_the_loss_of_a_bankrupt_that_it_saves`.

@@ -6,6 +6,6 @@
 
 **Cause:** Probably `undelivered_returns` passes over an owner whose seized total differs too.
 
-**Fix:** None was tried.
+**Fix:** [Overtime](../overtime.md) holds no units, except after a doubt that outlasts it. The repair itself is unchanged.
 
-**Test:** None.
+**Test:** `a_ledger_that_is_restored_between_two_reported_falls_buys_no_units`.

@@ -6,9 +6,8 @@
 
 **Cause.** The last seizure pays for the loss that the reporters show, since the lien may expire before operators judge the report. That sale is final if the collateral's own price is sure.
 
-**Not fixed.** Ignoring suspect marks in the last seizure was built, and spared the owner. But a true collapse gives the same blocks until it is confirmed, and the claim that should pay for it would have gone home. Backing comes first, so that was undone.
+**Fix.** [Overtime](../overtime.md). The last seizure now comes a window before the lien's end, so operators have a day to judge the report.
 
-**Left to try.** Hold those units and do not sell them, as for [a halted position](halted-position-keeps-only-its-margin.md).
+**What failed on the way.** Ignoring suspect marks in the last seizure spared the owner. But a true collapse gives the same blocks until it is confirmed, and the claim that should pay for it went home.
 
-**Test.** `a_lapse_during_an_absurd_mark_costs_its_owner_no_more_than_its_margins_fee` is expected to fail.
-`a_collapse_that_is_confirmed_after_a_liens_expiry_is_paid_for_with_the_whole_claim` shows what a fix must keep.
+**Test.** `a_lapse_during_an_absurd_mark_costs_its_owner_no_more_than_its_margins_fee`.

@@ -6,6 +6,6 @@
 
 **Cause.** Until the lien has expired, a true fall and a false one can give the same blocks.
 
-**Fix.** None is possible. If the fall is true, units that are not taken at the lapse go home, and [the fund pays](unconfirmed-fall-is-bought-at-the-old-price.md). Holding them costs the owner only a delay, which a renewal avoids.
+**Fix.** [Overtime](../overtime.md). The units stay in the lien until the report is judged. They are held only if that takes longer than the overtime.
 
-**Test.** `a_wrong_report_holds_no_units` is expected to fail. `it_is_never_bought_at_a_wrong_report` shows the bound.
+**Test.** `a_wrong_report_holds_no_units`. `it_is_never_bought_at_a_wrong_report` shows the bound at a lien's end.

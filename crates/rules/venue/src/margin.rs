@@ -27,7 +27,7 @@ pub(crate) struct Backing {
     stale_link: Option<LedgerId>,
     /// Whether some of `withheld` is cash that rests on others' prices in doubt.
     fund_in_doubt: bool,
-    /// Whether some of it was locked while a report was overdue, or was seized without a price.
+    /// Whether some of it was seized without a price.
     awaits_report: bool,
 }
 
@@ -101,10 +101,6 @@ impl AccountRef<'_> {
                     low_seized =
                         seized.min(worth_floor(tally.seized, asset.pricing.low(), haircut));
                     backing.withheld += credit + seized - low_credit - low_seized;
-                } else if self.before_fall(asset).is_some() {
-                    low_credit = asset.credit(self.vouched_for(asset, tally.claimed));
-                    backing.withheld += credit - low_credit;
-                    backing.awaits_report |= low_credit < credit;
                 }
                 backing.credit += low_credit;
                 backing.cash += low_seized;
@@ -120,7 +116,7 @@ impl AccountRef<'_> {
             let provisional = self.provisional_cash_beyond(|it| self.doubtful_cash(it));
             backing.cash -= provisional;
             backing.withheld += provisional;
-            backing.awaits_report |= self.provisional_sales().any(|(_, it)| it.raised > Usd::ZERO);
+            backing.awaits_report = self.provisional_sales().any(|(_, it)| it.raised > Usd::ZERO);
         }
         backing.counted_cash = treasury.cash_share().of(backing.cash);
         if backing.counted_cash < backing.cash {
@@ -177,9 +173,9 @@ impl AccountRef<'_> {
             backing.withheld + self.account.position_exposure(&self.shared.listings).at_risk;
         let stale_link = backing.stale_link.map(|ledger| Refusal::LinkStale { ledger });
         let in_fund = || backing.fund_in_doubt.then(|| treasury.doubt_in_fund(self.shared));
-        let overdue = backing.awaits_report.then_some(Refusal::PricesStale);
+        let unpriced = backing.awaits_report.then_some(Refusal::PricesStale);
         let cause = (available + withheld >= needed)
-            .then(|| stale_link.or_else(|| self.first_doubt()).or_else(in_fund).or(overdue))
+            .then(|| stale_link.or_else(|| self.first_doubt()).or_else(in_fund).or(unpriced))
             .flatten();
         Err(cause.unwrap_or(Refusal::MarginShort { needed, available }))
     }

@@ -79,7 +79,11 @@ impl Venue {
     /// Sets the prices that this whole block is judged at.
     pub(crate) fn update_prices(&mut self, context: &mut Context) {
         let Shared { now, listings, old_prices, pause, .. } = &self.shared;
-        if pause.is_some() || !listings.is_quiet(*now) || old_prices.any_waiting(listings) {
+        if pause.is_some()
+            || !listings.is_quiet(*now)
+            || old_prices.any_waiting(listings)
+            || !self.traders.claims.rare.before_falls.is_empty()
+        {
             self.shared.listings.stir();
             self.follow_falls(|venue| venue.take_prices(context));
         }

@@ -40,8 +40,8 @@ pub(crate) struct Standing {
     added_fetch: Usd,
     /// What reported falls and old prices take off that.
     fallen_fetch: Usd,
-    /// The part of `fetch` from units that will count as added if a doubt begins before the next report.
-    unreported_fetch: Usd,
+    /// The part of `fetch` from units that will count as added if a doubt begins before the pause ends.
+    paused_fetch: Usd,
     /// The part of `fetch` that is on stale links.
     pub stale_fetch: Usd,
     /// How far the rest of `fetch` would fall if prices in doubt took their worse values.
@@ -152,19 +152,19 @@ impl Standing {
         (self.added_fetch - self.accepted_solvency()).max(Usd::ZERO)
     }
 
-    /// What it owes beyond all the units that a report has vouched for.
-    pub fn left_for_unreported_units(&self) -> Usd {
-        (self.added_fetch + self.unreported_fetch - self.accepted_solvency()).max(Usd::ZERO)
+    /// The same, if what it locked while a pause hid a fall is left out too.
+    pub fn left_for_units_locked_in_pause(&self) -> Usd {
+        (self.added_fetch + self.paused_fetch - self.accepted_solvency()).max(Usd::ZERO)
     }
 
-    /// The solvency that rests on units which were locked during a doubt, or while a report was overdue.
+    /// The solvency that rests on units which were locked during a doubt, or while a pause hid a fall.
     pub fn added_solvency(&self) -> Usd {
-        self.added_fetch - self.fallen_fetch + self.unreported_fetch
+        self.added_fetch - self.fallen_fetch + self.paused_fetch
     }
 
-    /// Whether any of its units were locked during a doubt, or while a report was overdue.
+    /// Whether any of its units were locked during a doubt, or while a pause hid a fall.
     pub fn has_added_units(&self) -> bool {
-        self.added_fetch + self.unreported_fetch > Usd::ZERO
+        self.added_fetch + self.paused_fetch > Usd::ZERO
     }
 
     /// The share of `value` that stands behind `notional` of its positions.
@@ -216,7 +216,7 @@ impl AccountRef<'_> {
             if asset.pricing.in_doubt() {
                 standing = self.with_doubt(standing, holding);
             } else if self.before_fall(asset).is_some() {
-                standing = self.with_unreported(standing, holding);
+                standing = self.with_lock_in_pause(standing, holding);
             }
             if holding.is_ageing() {
                 standing = self.with_seal(standing, holding);
@@ -243,11 +243,11 @@ impl AccountRef<'_> {
         standing.equity() + standing.sealed_cash - waiting.map(in_overtime).sum()
     }
 
-    /// Units that no report has vouched for have a worse value of zero.
+    /// Units that were locked while a pause hid a fall have a worse value of zero.
     #[cold]
-    fn with_unreported(&self, mut standing: Standing, holding: &Holding) -> Standing {
+    fn with_lock_in_pause(&self, mut standing: Standing, holding: &Holding) -> Standing {
         let (asset, live) = (self.asset(holding), holding.live());
-        standing.unreported_fetch += asset.fetch(self.added_units(holding));
+        standing.paused_fetch += asset.fetch(self.added_units(holding));
         let at_risk = asset.credit(live) - asset.credit(self.vouched_for(asset, live));
         standing.credit_at_risk += at_risk;
         standing.in_doubt |= at_risk > Usd::ZERO;

@@ -1,5 +1,6 @@
-//! Units that were locked while a report was overdue. From version 5 they pay only what no other
+//! Units that were locked while a report was overdue. In version 5 they pay only what no other
 //! claim could, and nothing that was asked for, until the next report. Their worse value is zero.
+//! From version 6 that holds only for a lock while a pause hides a fall.
 
 use std::collections::BTreeMap;
 
@@ -31,11 +32,13 @@ impl Venue {
     /// venue may read a report a pace late.
     pub(super) fn note_overdue_reports(&mut self, now: Stamp) {
         let late = now.after(self.world.protocol.pace);
+        let locks_wait = !self.version.has(Change::LocksCountAtOnce);
+        self.unreported.held_before.retain(|_, _| locks_wait);
         for asset in self.world.assets() {
             let ages = self.reports.ages(Priced::Asset { asset }, late, &self.world.terms);
             let timely = ages.filter(|age| *age <= self.overdue_after()).count();
             if self.hidden_fall(asset).is_some()
-                || timely <= self.world.terms.reporters.len() / 2
+                || locks_wait && timely <= self.world.terms.reporters.len() / 2
                 || !self.reports.is_settled(Priced::Asset { asset }, &self.world.terms)
             {
                 self.unreported.overdue_at.insert(asset, now);
@@ -113,7 +116,10 @@ impl Venue {
         let (of, terms) = (Priced::Asset { asset }, &self.world.terms);
         let newest = self.reports.ages(of, self.now.stamp, terms).min();
         // A statement may only be putting units back.
-        if newest > Some(self.overdue_after()) && self.block.restated.is_empty() {
+        if newest > Some(self.overdue_after())
+            && self.block.restated.is_empty()
+            && !self.version.has(Change::LocksCountAtOnce)
+        {
             let held = self.book(account).units(asset);
             self.unreported.held_before.entry(asset).or_default().entry(account).or_insert(held);
         }

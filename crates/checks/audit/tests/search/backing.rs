@@ -42,6 +42,7 @@ pub struct Scene<'a> {
     pub since_outage: Span,
     /// Whether the block is a pace after the last, and may do the usual amount of work.
     pub has_room: bool,
+    pub version: Version,
 }
 
 impl Scene<'_> {
@@ -54,11 +55,12 @@ impl Scene<'_> {
             && !books.is_any_awaited()
     }
 
-    /// Whether an asset's last report is so old that its feed may have died.
+    /// Whether an asset's last report is so old that a lock waits for the next, as until version 6.
     pub fn is_overdue(&self, asset: AssetId) -> bool {
         let age_max = self.change.before.listings.terms.price_age_max;
         let report = self.reports.get(&Priced::Asset { asset });
-        report.is_none_or(|(at, _)| self.now.since(*at).0 > age_max.0 / 4)
+        !self.version.has(wire::Change::LocksCountAtOnce)
+            && report.is_none_or(|(at, _)| self.now.since(*at).0 > age_max.0 / 4)
     }
 }
 

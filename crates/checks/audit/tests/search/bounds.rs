@@ -34,6 +34,7 @@ pub struct Bounds {
     pub books: Books,
     pub faults: Vec<String>,
     pub counts: Counts,
+    pub version: Version,
     pub true_prices: TruePrices,
     backing: Backing,
     expiries: Expiries,
@@ -220,6 +221,7 @@ impl Bounds {
             Default::default();
         let (faults, counts, block, now, came_back, free_until, sound_at) = Default::default();
         Self {
+            version: Version::CURRENT,
             books,
             faults,
             expiries: Expiries::default(),
@@ -351,6 +353,7 @@ impl Bounds {
             graces: &self.graces,
             since_outage: self.now.since(self.came_back.max(self.timed_at.unwrap_or_default())),
             has_room,
+            version: self.version,
         };
         let verdicts = [
             self.true_prices.judge(&scene, (key, old), self.protocol.window()),

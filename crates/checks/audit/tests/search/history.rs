@@ -393,6 +393,7 @@ impl History {
             has_families: false,
         };
         history.world.venue.version = version;
+        history.world.bounds.version = version;
         history.world.homes.iter_mut().for_each(|home| home.solo.version = version);
         history.world.pass(4);
         if history.rng.random() {

@@ -6,12 +6,10 @@
 //! They count toward solvency only at a price that the reporters are giving now, so that no debt can
 //! come to rest on a price which nobody reports.
 //!
-//! A feed dies some seconds before its price turns old. So a lock while a report is overdue backs no
-//! new risk either, and pays last too, until a report vouches for it. It counts as added if a doubt
-//! comes first. The same holds for a lock while a pause keeps a lower price out of force, and that
-//! counts toward solvency at the lower price.
+//! A lock while a pause keeps a lower price out of force is treated alike until the pause ends. It counts
+//! toward solvency at the lower price, and as added if a doubt comes first.
 
-use wire::{Amount, AssetId, Price, Priced, Span, Usd};
+use wire::{Amount, AssetId, Price, Priced, Usd};
 
 use crate::Venue;
 use crate::loss::watch::Moves;
@@ -24,27 +22,19 @@ use crate::state::holding::Holding;
 use crate::state::listings::AssetState;
 use crate::state::pricing::Pricing;
 
-/// A report is overdue once the last is `price_age_max` divided by this old. By default that is 2.5 s,
-/// which reporters who speak every second do not reach.
-const OVERDUE_DIVISOR: u64 = 4;
-
 impl AssetState {
     /// Whether the reporters say less than the price in force.
     pub fn has_fallen(&self) -> bool {
         self.pricing.reported_low() < self.pricing.price
     }
+
+    /// Whether its price is in doubt, or a pause keeps a lower one out of force.
+    fn may_have_fallen(&self) -> bool {
+        self.pricing.in_doubt() || self.pricing.accepted_low() < self.pricing.price
+    }
 }
 
 impl Shared {
-    fn overdue_after(&self) -> Span {
-        Span(self.terms.price_age_max.0 / OVERDUE_DIVISOR)
-    }
-
-    /// Whether a pause keeps a lower price out of force.
-    fn hides_a_fall(&self, pricing: &Pricing) -> bool {
-        pricing.accepted_low() < pricing.price
-    }
-
     /// The lowest and the highest price that a last seizure allows for.
     pub(crate) fn expected_range(&self, pricing: &Pricing) -> [Price; 2] {
         match pricing.is_missing() {
@@ -70,7 +60,7 @@ impl Shared {
 }
 
 impl AccountRef<'_> {
-    /// What it held of `asset` before a lock that no report has vouched for, if there was one.
+    /// What it held of `asset` before a lock at a price that may have fallen, if there was one.
     #[inline]
     pub(crate) fn before_fall(&self, asset: &AssetState) -> Option<Amount> {
         self.claims.rare().before_falls.units(asset.terms.id, &self.account.key)
@@ -96,7 +86,7 @@ impl AccountRef<'_> {
         (added, asset.credit(added) - credit)
     }
 
-    /// The units of a holding that count as added, or will if a doubt begins before the next report.
+    /// The units of a holding that count as added, or will if a doubt begins before the pause ends.
     #[inline]
     pub(crate) fn added_units(&self, holding: &Holding) -> Amount {
         let claimed = holding.live() + holding.lapsed();
@@ -110,7 +100,7 @@ impl AccountRef<'_> {
     /// current report go first. Otherwise worthless units could pay a debt, and set sound ones free.
     pub(super) fn left_for_added_units(&self, asset: AssetId) -> Usd {
         if !self.shared.listings[asset].pricing.in_doubt() {
-            return self.last_standing().left_for_unreported_units();
+            return self.last_standing().left_for_units_locked_in_pause();
         }
         let is_reported = |asset: &AssetState| self.shared.price_of_added_units(asset).is_some();
         let [mut own, mut others, mut ahead] = [Usd::ZERO; 3];
@@ -147,39 +137,29 @@ impl AccountRef<'_> {
 impl AccountMut<'_> {
     /// Must be called before new units are added at `place`. A repair has `moved` more there.
     pub(super) fn note_lock_after_fall(&mut self, place: Place, moved: Amount) {
-        let (now, pricing) = (self.shared.now, &self.shared.listings[place.asset].pricing);
-        let is_overdue = !pricing.was_heard_within(self.shared.overdue_after(), now);
-        if pricing.in_doubt() || is_overdue || self.shared.hides_a_fall(pricing) {
+        if self.shared.listings[place.asset].may_have_fallen() {
             let held = self
                 .account
                 .holding(place.asset)
                 .map_or(Amount::ZERO, |it| it.live() + it.lapsed());
             let (asset, owner, units) = (place.asset, self.account.key, held + moved);
-            self.claims.amend(Amendment::LockAfterFall { asset, owner, units, now });
+            self.claims.amend(Amendment::LockAfterFall { asset, owner, units });
         }
     }
 }
 
 impl Venue {
-    /// Runs `update` on the prices, and keeps the search for breaches in step with each fall. A price
-    /// that is not in doubt vouches for the locks from before its successor was overdue. So one late
-    /// report, which only makes an old majority a little newer, vouches for no later lock.
+    /// Runs `update` on the prices, and keeps the search for breaches in step with each fall.
     pub(crate) fn follow_falls(&mut self, update: impl FnOnce(&mut Self)) {
-        let sure_since = |it: &AssetState| it.pricing.heard().filter(|_| !it.pricing.in_doubt());
-        let noted = self
-            .shared
-            .listings
-            .assets
-            .iter()
-            .filter(|it| self.traders.claims.rare.before_falls.any_in(it.terms.id));
-        let before = noted.map(|it| (it.terms.id, it.pricing.reported_low(), sure_since(it)));
-        let (before, overdue_after) = (Vec::from_iter(before), self.shared.overdue_after());
+        let (assets, noted) =
+            (&self.shared.listings.assets, &self.traders.claims.rare.before_falls);
+        let noted = assets.iter().filter(|it| noted.any_in(it.terms.id));
+        let before = Vec::from_iter(noted.map(|it| (it.terms.id, it.pricing.reported_low())));
         update(self);
-        for (id, old, was_sure_since) in before {
+        for (id, old) in before {
             let asset = &self.shared.listings[id];
-            if sure_since(asset) > was_sure_since && !self.shared.hides_a_fall(&asset.pricing) {
-                let is_vouched_for = |lock| asset.pricing.was_heard_within(overdue_after, lock);
-                self.traders.claims.rare.before_falls.forget(id, is_vouched_for);
+            if !asset.may_have_fallen() {
+                self.traders.claims.rare.before_falls.forget(id);
             }
             let (new, mut moves) = (asset.pricing.reported_low(), Moves::default());
             if new < old {

@@ -150,7 +150,6 @@ impl AccountRef<'_> {
             }
         }
         let (required, engaged) = (self.withdrawal_margin(exposure), self.account.is_engaged());
-        let recounted = self.credit_recounted_after(plan);
         let (wanted, kept) = match wanted {
             Wanted::Spare => (None, Amount::ZERO),
             Wanted::Exactly(amount) => (Some(amount), Amount::ZERO),
@@ -161,7 +160,6 @@ impl AccountRef<'_> {
         };
         let amount = match wanted {
             Some(wanted) => wanted.min(left),
-            None if recounted.is_some() => return Err(Refusal::PricesStale),
             None => {
                 let backing = self.backing(treasury, &holdings, cash, engaged);
                 let spare = self.cover(treasury, &backing, required)?;
@@ -180,21 +178,8 @@ impl AccountRef<'_> {
         };
         self.shared.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
         let backing = self.backing(treasury, &holdings, cash, engaged);
-        if recounted > Some(self.cover(treasury, &backing, required)?) {
-            return Err(Refusal::PricesStale);
-        }
+        self.cover(treasury, &backing, required)?;
         self.shared.without_dust(place, wanted, amount, left)
-    }
-
-    /// In that copy, units that no report has vouched for take the place of those that `plan` seizes.
-    /// This is the most credit that they gain, if there are any.
-    fn credit_recounted_after(&self, plan: &Plan) -> Option<Usd> {
-        let recounted = plan.seizures.iter().filter_map(|(_, it)| {
-            let asset = &self.shared.listings[it.asset];
-            self.before_fall(asset).filter(|_| !asset.pricing.in_doubt())?;
-            Some(asset.credit(it.amount) + Usd(1))
-        });
-        recounted.reduce(|sum, it| sum + it)
     }
 
     /// Whether a seizure has been sent whose result should be here in a moment.

@@ -200,10 +200,7 @@ impl AccountRef<'_> {
         }
         if is_fallen {
             owed = owed.min(self.left_for_added_units(asset) - plan.fallen);
-            // A call or a payment is asked for, and can wait for a report.
-            if owed <= Usd::ZERO
-                || matches!(reason, SeizureReason::PoolShort | SeizureReason::Chosen)
-            {
+            if owed <= Usd::ZERO {
                 return Amount::ZERO;
             }
         }
@@ -231,17 +228,8 @@ impl AccountRef<'_> {
         amount
     }
 
-    /// Refuses a plan that an owner asked for, if it may pay with units that no report has vouched
-    /// for yet, or if one of its liens has too many seizures unconfirmed.
+    /// Refuses a plan that an owner asked for, if one of its liens has too many seizures unconfirmed.
     pub(super) fn check_owners_plan(&self, plan: &Plan) -> Result<(), Refusal> {
-        let is_unreported = |(place, _): &(Place, Seizure)| {
-            let asset = &self.shared.listings[place.asset];
-            let exceeds = |vouched| plan.units_of(place.asset) > vouched;
-            !asset.pricing.in_doubt() && self.before_fall(asset).is_some_and(exceeds)
-        };
-        if plan.seizures.iter().any(is_unreported) {
-            return Err(Refusal::PricesStale);
-        }
         let is_full = |place| self.claims.seizures_on(place).nth(UNCONFIRMED_MAX - 1).is_some();
         let mut places = plan.seizures.iter().map(|(place, _)| *place);
         if places.any(is_full) { Err(Refusal::Backlogged) } else { Ok(()) }

@@ -1,25 +1,22 @@
-//! What owners held of an asset before they locked more at a price that nobody had vouched for.
+//! What owners held of an asset before they locked more at a price that may have fallen.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Amount, AssetId, Key, Stamp};
+use wire::{Amount, AssetId, Key};
 
 use super::collections::Sorted;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BeforeFall {
-    /// What the owner held before the first such lock.
-    pub units: Amount,
-    pub last_lock: Stamp,
-}
-
-/// The owners who have locked more while the price was in doubt, or a report was overdue.
+/// The owners who have locked more while the price was in doubt, or a pause kept a lower one out of force.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BeforeFalls(Sorted<(AssetId, Key), BeforeFall>);
+pub(crate) struct BeforeFalls(Sorted<(AssetId, Key), Amount>);
 
 impl BeforeFalls {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     #[inline]
     pub fn units(&self, asset: AssetId, owner: &Key) -> Option<Amount> {
-        if self.0.is_empty() { None } else { self.0.get(&(asset, *owner)).map(|it| it.units) }
+        if self.is_empty() { None } else { self.0.get(&(asset, *owner)).copied() }
     }
 
     pub fn any_in(&self, asset: AssetId) -> bool {
@@ -27,22 +24,19 @@ impl BeforeFalls {
     }
 
     /// Only the first lock's `units` are kept.
-    pub fn note_lock(&mut self, asset: AssetId, owner: Key, units: Amount, now: Stamp) {
-        self.0.entry((asset, owner)).or_insert(BeforeFall { units, last_lock: now }).last_lock =
-            now;
+    pub fn note_lock(&mut self, asset: AssetId, owner: Key, units: Amount) {
+        self.0.entry((asset, owner)).or_insert(units);
     }
 
     /// The units from before a fall are seized first.
     pub fn note_seizure(&mut self, asset: AssetId, owner: Key, amount: Amount) {
         if let Some(before) = self.0.get_mut(&(asset, owner)) {
-            before.units -= before.units.min(amount);
+            *before -= amount.min(*before);
         }
     }
 
-    /// Forgets each owner whose last lock of `asset` `is_vouched_for`.
-    pub fn forget(&mut self, asset: AssetId, is_vouched_for: impl Fn(Stamp) -> bool) {
-        let kept =
-            self.0.iter().filter(|((of, _), it)| *of != asset || !is_vouched_for(it.last_lock));
+    pub fn forget(&mut self, asset: AssetId) {
+        let kept = self.0.iter().filter(|((of, _), _)| *of != asset);
         self.0 = kept.map(|(key, it)| (*key, *it)).collect();
     }
 }

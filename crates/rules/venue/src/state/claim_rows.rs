@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeBounds};
 
-use wire::{Amount, AssetId, Height, HeldSeizure, Key, Seizure, SeizureId, Stamp};
+use wire::{Amount, AssetId, Height, HeldSeizure, Key, Seizure, SeizureId};
 
 use super::account::AccountId;
 use super::before_fall::BeforeFalls;
@@ -47,7 +47,7 @@ pub(crate) struct Rare {
 #[derive(Clone, Copy)]
 pub(crate) enum Amendment {
     Sum { place: Place, added: Tally, removed: Tally },
-    LockAfterFall { asset: AssetId, owner: Key, units: Amount, now: Stamp },
+    LockAfterFall { asset: AssetId, owner: Key, units: Amount },
     SeizureAfterFall { asset: AssetId, owner: Key, amount: Amount },
     AwaitPrice(HeldSeizure),
     StopAwaitingPrice(SeizureId),
@@ -65,8 +65,8 @@ impl Rare {
     pub(super) fn amend(&mut self, amendment: Amendment) {
         match amendment {
             Amendment::Sum { place, added, removed } => self.sums.change(place, added, removed),
-            Amendment::LockAfterFall { asset, owner, units, now } => {
-                self.before_falls.note_lock(asset, owner, units, now);
+            Amendment::LockAfterFall { asset, owner, units } => {
+                self.before_falls.note_lock(asset, owner, units);
             }
             Amendment::SeizureAfterFall { asset, owner, amount } => {
                 self.before_falls.note_seizure(asset, owner, amount);

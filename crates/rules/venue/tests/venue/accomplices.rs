@@ -8,7 +8,7 @@ use crate::usual::*;
 
 fn lock_unreported(desk: &mut Desk) {
     desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
+    desk.wait(Span::seconds(11));
     desk.lock('A', ETH, "500");
 }
 
@@ -36,7 +36,7 @@ fn a_lapsed_lien_goes_home_only_once_a_report_vouches_for_what_replaced_it() {
     for is_reported in [true, false] {
         let mut desk = usual().with_long(USD, "11000", "1000", minutes(46));
         let sound = desk.account('A').claims[0].lien;
-        desk.wait(Span::seconds(16 * 60 - 5));
+        desk.wait(Span::seconds(16 * 60 - 13));
         lock_unreported(&mut desk);
         desk.wait(Span::seconds(4));
         assert_eq!((desk.dropped(sound), seized(&desk)), (n("0"), vec![]));
@@ -68,7 +68,7 @@ fn nor_for_a_forced_one() {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     desk.place('B', limit(Buy, "1000", "88")).unwrap();
     desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
+    desk.wait(Span::seconds(11));
     desk.lock('A', ETH, "1");
     desk.report_marks(&["90"]);
     assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10000")));

@@ -55,8 +55,8 @@ fn an_issuer_takes_at_most_its_supply_cap_and_a_quarter_of_a_pool_in_an_hour() {
 }
 
 #[test]
-fn a_lock_on_a_dead_feed_backs_new_risk_only_if_no_report_was_overdue() {
-    for (seconds, outcome) in [(2, "ok"), (3, "prices_stale"), (10, "price_in_doubt")] {
+fn a_lock_on_a_dead_feed_backs_new_risk_only_until_the_price_is_old() {
+    for (seconds, outcome) in [(2, "ok"), (8, "ok"), (10, "price_in_doubt")] {
         let mut desk = usual();
         desk.dead_feeds = true;
         desk.wait(Span::seconds(seconds));
@@ -67,7 +67,6 @@ fn a_lock_on_a_dead_feed_backs_new_risk_only_if_no_report_was_overdue() {
 
 /// Until the order, its blocks are those of a feed that has died.
 #[test]
-#[should_panic = "a lock on a live feed backed nothing"]
 fn a_lock_between_two_slow_reports_backs_new_risk() {
     let mut desk = usual();
     desk.reporting = false;

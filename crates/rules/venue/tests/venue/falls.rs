@@ -215,15 +215,15 @@ fn lock_as_the_feed_dies(silence: Span, then: impl FnOnce(&mut Desk)) -> Desk {
 }
 
 #[test]
-fn a_lock_while_a_report_is_overdue_gives_no_solvency_once_the_price_is_old() {
-    let desk = lock_as_the_feed_dies(Span::seconds(3), |_| {});
+fn a_lock_keeps_the_old_price_only_if_that_was_not_in_doubt() {
+    assert_eq!(lock_as_the_feed_dies(Span::seconds(8), |_| {}).position('A'), n("1000"));
+    let desk = lock_as_the_feed_dies(Span::seconds(11), |_| {});
     assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10300")));
 }
 
 #[test]
-fn a_lock_that_a_report_vouches_for_keeps_the_old_price() {
-    assert_eq!(lock_as_the_feed_dies(Span::seconds(2), |_| {}).position('A'), n("1000"));
-    let desk = lock_as_the_feed_dies(Span::seconds(3), |desk| {
+fn a_lock_in_a_doubt_that_has_ended_keeps_the_old_price_in_the_next() {
+    let desk = lock_as_the_feed_dies(Span::seconds(11), |desk| {
         desk.dead_feeds = false;
         desk.tick();
     });
@@ -231,43 +231,16 @@ fn a_lock_that_a_report_vouches_for_keeps_the_old_price() {
 }
 
 #[test]
-fn one_late_report_vouches_for_no_lock_on_a_dead_feed() {
-    // After the longer silence, that report ends the doubt for a moment.
-    for silence in [7_000, 9_000].map(Span::millis) {
-        let mut desk = usual().with_long(USD, "10300", "1000", DAY);
-        (desk.shadow, desk.dead_feeds) = (None, true);
-        let report = |desk: &mut Desk, seat: usize| {
-            let (markets, assets) = (vec![], vec![AssetPrice { asset: ETH, price: n("2000") }]);
-            let reporter = desk.deployment.venue.reporters[seat];
-            desk.run_as(reporter, Action::Report { markets, assets }).unwrap();
-        };
-        desk.wait(Span::seconds(1));
-        (0..2).for_each(|seat| report(&mut desk, seat));
-        desk.wait(silence);
-        desk.lock('A', ETH, "500");
-        report(&mut desk, 2);
-        assert_eq!(desk.listings().assets[ETH.index()].doubt, None);
-        let mut desk = without_eth(desk);
-        desk.report_marks(&["80"]);
-        assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10300")));
-    }
-}
-
-#[test]
-fn a_lock_while_a_report_is_overdue_backs_and_pays_nothing_until_the_report_comes() {
+fn a_lock_between_two_slow_reports_backs_and_pays_at_once() {
     let mut desk = usual();
     let dollars = desk.lock('A', USD, "10000");
     desk.lose('A', 1_000);
     desk.dead_feeds = true;
     desk.wait(Span::seconds(3));
     let lien = desk.lock_for('A', ETH, "500", minutes(60));
-    for (is_dead, outcome) in [(true, "prices_stale"), (false, "ok")] {
-        desk.dead_feeds = is_dead;
-        assert_eq!(code(desk.clone().place('A', limit(Side::Buy, "5000", "100"))), outcome);
-        let released = if is_dead { "9000" } else { "10000" };
-        assert_eq!(desk.clone().release('A', dollars, Some("10000")), Ok(n(released)));
-        assert_eq!(code(desk.clone().run('A', Action::PayDebt { lien, value: None })), outcome);
-    }
+    assert_eq!(code(desk.clone().place('A', limit(Side::Buy, "5000", "100"))), "ok");
+    assert_eq!(desk.clone().release('A', dollars, Some("10000")), Ok(n("10000")));
+    assert_eq!(code(desk.run('A', Action::PayDebt { lien, value: None })), "ok");
 }
 
 #[test]

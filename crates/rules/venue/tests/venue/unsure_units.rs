@@ -5,15 +5,15 @@ use wire::*;
 use crate::desk::*;
 use crate::usual::*;
 
-/// `A` owes 20,000 on 100,000 dollars and `vouched` ETH, and locks 500 ETH after its feed has died.
+/// `A` owes 20,000 on 100,000 dollars and `vouched` ETH, and locks 500 ETH once its price is old.
 fn debtor_with_unreported_units(vouched: Option<&str>) -> Desk {
     let mut desk = usual();
     desk.lock('A', USD, "100000");
     vouched.inspect(|units| _ = desk.lock_for('A', ETH, units, minutes(50)));
     desk.lose('A', 20_000);
-    desk.lock_for('A', USD, "1", Span::seconds(30 * 60 + 6));
+    desk.lock_for('A', USD, "1", Span::seconds(30 * 60 + 14));
     desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
+    desk.wait(Span::seconds(11));
     desk.lock_for('A', ETH, "500", minutes(60));
     desk
 }
@@ -23,26 +23,13 @@ fn eth_seized(desk: &Desk) -> Amount {
 }
 
 #[test]
-fn a_short_pool_calls_in_only_the_units_that_a_report_vouches_for() {
-    for vouched in [None, Some("5")] {
-        let mut desk = debtor_with_unreported_units(vouched);
-        assert_eq!(code(desk.payout('B', ETH, "19800", "1")), "pool_short");
-        desk.finish_work();
-        assert_eq!(eth_seized(&desk), n(vouched.unwrap_or("0")));
-    }
-}
-
-#[test]
 fn unreported_units_do_not_pay_first_by_a_preference_or_an_earlier_expiry() {
     for (vouched, asset) in [(None, Some(ETH)), (None, None), (Some("5"), Some(ETH))] {
         let mut desk = debtor_with_unreported_units(vouched);
         let preference = Preference::SeizeFirst { asset };
         desk.run('A', Action::Prefer { account: None, preference }).unwrap();
         desk.wait(Span::seconds(4));
-        assert_eq!(
-            (eth_seized(&desk), desk.margin('A').balance),
-            (n(vouched.unwrap_or("0")), n("0"))
-        );
+        assert_eq!((eth_seized(&desk), desk.margin('A').balance), (n("0"), n("0")));
     }
 }
 
@@ -52,29 +39,14 @@ fn a_last_seizure_takes_no_unreported_units_for_a_debt_that_sound_ones_cover() {
     desk.mark("80");
     desk.set_status(BTC, MarketStatus::Halted);
     desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
+    desk.wait(Span::seconds(11));
     desk.lock_for('A', ETH, "500", minutes(10));
     desk.wait(Span::seconds(2));
     assert_eq!(seized(&desk), []);
 }
 
 #[test]
-fn a_release_may_rest_on_the_vouched_units_that_its_seizure_leaves() {
-    for (wanted, outcome) in
-        [(Some("1"), "ok"), (Some("7"), "prices_stale"), (None, "prices_stale")]
-    {
-        let mut desk = usual().with_long(ETH, "10", "1000", DAY);
-        // At 94, the debt leaves 6.9 ETH. At 90 it leaves 4.9, and margin needs 5.6.
-        desk.mark(if wanted == Some("7") { "90" } else { "94" });
-        desk.dead_feeds = true;
-        desk.wait(Span::seconds(3));
-        let lien = desk.lock('A', ETH, "500");
-        assert_eq!(code(desk.release('A', lien, wanted)), outcome);
-    }
-}
-
-#[test]
-fn unreported_units_still_cure_a_breach_that_the_others_cannot() {
+fn a_lock_between_two_slow_reports_cures_a_breach_that_the_others_cannot() {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     desk.dead_feeds = true;
     desk.wait(Span::seconds(3));

@@ -12,6 +12,7 @@ use borsh::BorshSerialize;
 use venue_v5::Venue;
 use venue_v5::parts::{Queues, Shared, Traders, Treasury};
 use venue_v5::state::account::Account;
+use venue_v5::state::claim_rows::Rare;
 use venue_v5::state::claims::{Claimed, Place};
 use wire::Version;
 
@@ -74,8 +75,12 @@ fn shared(old: &Shared) -> Fields {
 }
 
 fn traders(old: &Traders) -> Fields {
-    let (accounts, claims) = (NO_ROWS, (NO_ROWS, NO_ROWS, &old.claims.rare));
+    let (accounts, claims) = (NO_ROWS, (NO_ROWS, NO_ROWS, rare(&old.claims.rare)));
     fields![accounts, claims, old.orders, queues(&old.queues), old.totals]
+}
+
+fn rare(old: &Rare) -> Fields {
+    fields![Vec::from_iter(old.before_falls.0.iter().map(|(owner, it)| (owner, it.units)))]
 }
 
 fn queues(old: &Queues) -> Fields {

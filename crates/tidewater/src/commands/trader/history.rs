@@ -11,7 +11,7 @@ use history::{
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use wire::{Amount, AssetName, Event, KEYS, Key, KeySet, LienId, Message, Stamp};
+use wire::{Amount, Deployment, Event, Height, KEYS, Key, KeySet, LienId, Message, Stamp};
 
 use super::Owner;
 use crate::api_address::ApiAddress;
@@ -172,10 +172,10 @@ impl Proof {
                     liens = liens_of(&remote, key.account_or_own(account, &api.deployment)?)?;
                 }
                 let receipts = receipts_of(&remote, &liens)?;
-                let assets = api.deployment.read().map(|it| it.names().assets).unwrap_or_default();
+                let deployment = api.deployment.read().ok();
                 let row = |it: &Proven| {
                     let note = if it.undone { " (undone by a restore)" } else { "" };
-                    [it.id.to_string(), describe(&it.message, &assets) + note]
+                    [it.id.to_string(), describe(&it.message, deployment.as_ref()) + note]
                 };
                 output.show(&receipts, table(["RECEIPT", "WHAT"], receipts.iter().map(row)))
             }
@@ -202,8 +202,7 @@ impl Verify {
             };
             Failure::new(refusal.code(), format!("{refusal}{advice}"))
         })?;
-        let (checkpoint, what) =
-            (file.checkpoint(), describe(&file.message, &deployment.names().assets));
+        let (checkpoint, what) = (file.checkpoint(), describe(&file.message, Some(&deployment)));
         let (source, block) = (&deployment.ledger(checkpoint.source)?.name, checkpoint.block);
         let (destination, lane, position) =
             (&deployment.ledger(checkpoint.destination)?.name, file.excerpt.lane, file.position());
@@ -347,16 +346,25 @@ fn read_proof(path: &Path) -> Outcome<ProofFile> {
     api::parse_exactly(text.as_bytes()).map_err(|why| unusable(&why))
 }
 
-/// An asset that is not among `assets`, having been listed later, goes by its number.
-fn describe(message: &Message, assets: &[AssetName]) -> String {
+/// An asset that `deployment` lacks, having been listed later, goes by its number.
+fn describe(message: &Message, deployment: Option<&Deployment>) -> String {
+    let assets = deployment.map(|it| it.names().assets).unwrap_or_default();
+    // A message does not say whether its lien is from before overtime.
+    let dates = |expiry: &Height| match deployment {
+        Some(it) => {
+            let end = expiry.plus(it.protocol.heights_ceil(it.overtime()));
+            format!("expiring at height {expiry} and ending by {end}")
+        }
+        None => format!("expiring at height {expiry}"),
+    };
     match message {
         Message::Locked { lien, owner, added: Amount::ZERO, expiry, .. } => {
-            format!("extension of lien {lien}, until height {expiry}, by {owner}")
+            format!("extension of lien {lien}, {}, by {owner}", dates(expiry))
         }
         Message::Locked { lien, owner, asset, added, expiry } => {
             let name = assets.get(asset.index()).map(|it| it.name.clone());
             let asset = name.unwrap_or_else(|| format!("of asset {asset}"));
-            format!("lock of {added} {asset} on lien {lien}, until height {expiry}, by {owner}")
+            format!("lock of {added} {asset} on lien {lien}, {}, by {owner}", dates(expiry))
         }
         Message::Seize { seizure, lien, amount } => {
             format!("seizure {seizure}, of {amount} from lien {lien}")
