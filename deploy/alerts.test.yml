@@ -180,6 +180,22 @@ tests:
           - { labels: '{alertname="TidewaterVenuePaused"}', value: 1 }
           - { labels: '{alertname="TidewaterOutflowExhausted"}', value: 1 }
 
+  - name: a restored ledger is critical until it is reopened, whatever a replica that lags says
+    interval: 5s
+    input_series:
+      - series: tidewater_closed{ledger="saltmarsh", instance="a"}
+        values: 0 1x12 0x12
+      - series: tidewater_closed{ledger="saltmarsh", instance="b"}
+        values: 0 1x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 60s
+        exp_samples:
+          - { labels: '{alertname="TidewaterLedgerClosed"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 120s
+        exp_samples: []
+
   - name: a crash raises an alert for each of its effects, and a calm market none
     interval: 5s
     input_series:
@@ -211,6 +227,29 @@ tests:
           - { labels: '{alertname="TidewaterFundFalling"}', value: 1 }
           - { labels: '{alertname="TidewaterFundCapNear"}', value: 1 }
           - { labels: '{alertname="TidewaterOpenInterestCapNear"}', value: 1 }
+
+  - name: a replica that replays old breaches is no wave, and one silent reporter is named
+    interval: 5s
+    input_series:
+      - series: tidewater_accounts{ledger="tidewater", instance="a"}
+        values: 10000x40
+      - series: tidewater_breaches_total{ledger="tidewater", instance="a"}
+        values: 5000x15 4000 4500 5000x22
+      - series: tidewater_reporter_silent{ledger="tidewater", reporter="ann", instance="a"}
+        values: 0x29 1x10
+      - series: tidewater_reporter_silent{ledger="tidewater", reporter="bob", instance="a"}
+        values: 0x40
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 100s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 145s
+        exp_samples: []
+      - expr: count by (alertname, reporter) (ALERTS{alertstate="firing"})
+        eval_time: 195s
+        exp_samples:
+          - { labels: '{alertname="TidewaterReporterSilent", reporter="ann"}', value: 1 }
 
   - name: unbacked credit is an alert at once, and a lack of statements after three minutes
     interval: 5s

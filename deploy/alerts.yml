@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $value }} replicas of {{ $labels.ledger }} have lost data, so it waits"
           action: "Keep their folders, and restore the ledger by the runbook."
+      - alert: TidewaterLedgerClosed
+        expr: min by (ledger) (tidewater_closed unless on (instance) tidewater_block_age_seconds > 5) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.ledger }} was restored, and is closed until its operators reopen it"
+          action: "`tidewater doctor` lists the steps that are left. See the runbook's 'Restore a ledger'."
       - alert: TidewaterReplicaBehind
         expr: tidewater_block_age_seconds > 5 and tidewater_sound == 1
         for: 30s
@@ -161,6 +168,13 @@ groups:
         annotations:
           summary: "{{ $value }} prices are too old or suspect, so nothing fills or is seized at them"
           action: "`tidewater doctor` names them. Check the reporters and their sources."
+      - alert: TidewaterReporterSilent
+        expr: min by (ledger, reporter) (tidewater_reporter_silent unless on (instance) tidewater_block_age_seconds > 5) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The price reporter {{ $labels.reporter }} has stopped reporting"
+          action: "Start its price feed again and check its source. Nothing fills once half of the reporters are silent."
       - alert: TidewaterPriceSuspect
         expr: min by (ledger, name) (tidewater_price_suspect unless on (instance) tidewater_block_age_seconds > 5) == 1
         labels: { severity: warning }
@@ -173,7 +187,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The venue fills, releases and pays nothing"
-          action: "`tidewater doctor` says why. After a restore, repair or suspend each link."
+          action: "`tidewater doctor` says why."
       - alert: TidewaterLiquidationsWaiting
         expr: min by (ledger) (tidewater_accounts_in_breach unless on (instance) tidewater_block_age_seconds > 5) > 0
         for: 5m
@@ -182,7 +196,8 @@ groups:
           summary: "Accounts have been in breach for five minutes"
           action: "Check that prices are current, and that the books have orders."
       - alert: TidewaterBreachWave
-        expr: min by (ledger) (increase(tidewater_breaches_total[1m]) > (10 + tidewater_accounts / 100) unless on (instance) tidewater_block_age_seconds > 5)
+        # A replica's count goes back while it replays, which `increase` would take for a reset.
+        expr: max by (ledger) (tidewater_breaches_total) - max by (ledger) (max_over_time(tidewater_breaches_total[5m] offset 1m)) > 10 + max by (ledger) (tidewater_accounts) / 100
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanize }} breaches in a minute"

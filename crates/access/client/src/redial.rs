@@ -15,7 +15,7 @@ use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::connection::LACKS_LEDGER;
 use crate::driver::Activity;
-use crate::finder::{Dialer, Finder};
+use crate::finder::{DIRECT_RETRY_GAP, Dialer, Finder};
 use crate::lateness::{LAG_MAX, Moves, earlier_follower, lag_max, mark_gap};
 use crate::{Connection, Endpoint, Ledger};
 
@@ -284,19 +284,23 @@ impl State {
             opened = finder.open(replica) => opened,
             never = survey_meanwhile(finder) => never,
         };
-        if let Ok(connection) = opened {
+        let Ok(mut connection) = opened else { return };
+        loop {
             self.adopt(&connection);
-            tokio::select! {
-                () = watch_over(finder, &connection) => {}
-                () = finder.unseated(replica) => {}
+            let direct = tokio::select! {
+                () = watch_over(finder, &connection) => break,
+                () = finder.unseated(replica) => break,
                 never = probe_after_cuts(finder, replica, &connection) => never,
-            }
-            // A path that loses large packets stalls each connection in turn, while surveys pass.
-            let leads = finder.leader().borrow().as_ref().is_some_and(|it| it.endpoint == *replica);
-            let has_stalled = connection.activity().is_pinged && connection.through().is_none();
-            if leads && has_stalled && !finder.is_silent(replica) {
-                finder.miss_leader(DETOUR_TIME);
-            }
+                never = survey_directly(finder, replica, &connection) => never,
+                direct = finder.direct_route(replica, &connection) => direct,
+            };
+            std::mem::replace(&mut connection, direct).close();
+        }
+        // A path that loses large packets stalls each connection in turn, while surveys pass.
+        let leads = finder.leader().borrow().as_ref().is_some_and(|it| it.endpoint == *replica);
+        let has_stalled = connection.activity().is_pinged && connection.through().is_none();
+        if leads && has_stalled && !finder.is_silent(replica) {
+            finder.miss_leader(DETOUR_TIME);
         }
     }
 
@@ -350,11 +354,14 @@ async fn survey_meanwhile<T>(finder: &Finder) -> T {
 
 /// A survey that had to dial its replica again shows that the network was cut. TCP may then not try
 /// `connection` again for seconds, so it must show life or make way for a new one. So must one
-/// that goes through a follower which has fallen silent.
+/// that goes through a follower which has fallen silent. If that follower has lost the leader, it ends at once.
 async fn probe_after_cuts<T>(finder: &Finder, replica: &Endpoint, connection: &Connection) -> T {
     let seat = finder.endpoints().iter().position(|it| it == replica);
     let (mut surveyed_on, mut was_silent) = (None::<Connection>, false);
     loop {
+        if finder.is_dead_end(replica, connection) {
+            connection.close();
+        }
         let is_silent = connection.through().is_some_and(|it| finder.is_silent(it));
         if is_silent && !was_silent {
             connection.probe(connection);
@@ -366,6 +373,19 @@ async fn probe_after_cuts<T>(finder: &Finder, replica: &Endpoint, connection: &C
             connection.probe(&fresh);
         }
         sleep(CALLS_QUIET).await;
+    }
+}
+
+/// While `connection` is direct, brings surveys back from any detour, where they would notice no cut.
+async fn survey_directly<T>(finder: &Finder, replica: &Endpoint, connection: &Connection) -> T {
+    let seat = finder.endpoints().iter().position(|it| it == replica);
+    let seat = seat.filter(|_| connection.through().is_none());
+    // By then `probe_after_cuts` has seen the survey's connection, and so will notice the next.
+    sleep(TICK).await;
+    loop {
+        let surveyed_on = seat.and_then(|seat| finder.connection(seat));
+        surveyed_on.filter(|it| it.through().is_some()).inspect(Connection::close);
+        sleep(DIRECT_RETRY_GAP).await;
     }
 }
 

@@ -4,6 +4,8 @@
 //! [`check_backing`] asks for more, since it reads every lien.
 
 mod backing;
+mod caps;
+mod closed;
 mod ledgers;
 mod links;
 #[cfg(test)]
@@ -22,6 +24,7 @@ use utoipa::ToSchema;
 use wire::*;
 
 pub use backing::check_backing;
+pub use caps::UncoveredCap;
 pub use ledgers::blockers_to_stopping;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
@@ -77,6 +80,10 @@ pub struct LedgerFacts {
     pub statement: Option<At<Statement>>,
     /// At the venue, the first page of the shortfalls that repairs have left.
     pub shortfalls: ShortfallPage,
+    /// What it waits for, if a restore has closed it.
+    pub reopening: Option<Reopening>,
+    /// At the venue, from version 6.
+    pub reporters: Vec<ListedReporter>,
 }
 
 /// How many items a finding lists before it counts the rest.
@@ -139,6 +146,7 @@ impl Facts {
             let (ledger, listed) =
                 (&self.ledgers[id.index()], &self.deployment.ledgers[id.index()]);
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
+            findings.extend(closed::check(self, id));
         }
         findings.extend(self.unlisted_ledgers());
         findings.extend(self.renumbering());
@@ -250,19 +258,24 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
+        let reporters =
+            async { if is_venue { within(wait, ledger.reporters()).await } else { None } };
         let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
         let shortfalls =
             async { if is_venue { within(wait, ledger.shortfalls(None)).await } else { None } };
-        let (overview, (supply, shortfalls), statuses, keys, versions) = join5(
+        let (overview, (supply, shortfalls), statuses, (keys, reporters), versions) = join5(
             within(wait, timed),
             join(supply, shortfalls),
             ledger.current_statuses(wait),
-            keys,
+            join(keys, reporters),
             versions,
         )
         .await;
+        let is_restored = overview.as_ref().is_some_and(|(it, _)| !it.value.restores.is_empty());
+        let reopening = if is_restored { within(wait, ledger.reopening()).await } else { None };
         Self {
             versions,
+            reopening: reopening.and_then(|it| it.value),
             link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),
             replicas: statuses
@@ -273,6 +286,7 @@ impl LedgerFacts {
                 .as_ref()
                 .map(|(it, now)| clock_error(it.at.stamp, it.value.protocol.pace, *now)),
             statement: None,
+            reporters: reporters.map(|it| it.value).unwrap_or_default(),
             shortfalls: shortfalls.map(|it| it.value).unwrap_or_default(),
             view: overview.map(|(overview, _)| overview.value),
             supplies: supply.map(|it| it.value),

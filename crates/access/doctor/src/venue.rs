@@ -9,12 +9,13 @@ const NEARLY_EMPTY: u64 = 20;
 
 pub(super) fn check(facts: &Facts) -> Vec<Finding> {
     let mut findings = Vec::from_iter(shortfalls(facts));
+    findings.extend(silent_reporters(facts));
     if let Some(listings) = &facts.listings {
         findings.extend(prices(facts, listings));
         findings.extend(assets(facts, listings));
     }
     if let Some(risk) = &facts.risk {
-        findings.extend([pause(risk), fund(risk), write_downs(risk)].into_iter().flatten());
+        findings.extend([pause(facts, risk), fund(risk), write_downs(risk)].into_iter().flatten());
     }
     if let Some((risk, listings)) = facts.risk.as_ref().zip(facts.listings.as_ref()) {
         let assets = risk.assets.iter().zip(&listings.assets);
@@ -27,7 +28,7 @@ pub(super) fn check(facts: &Facts) -> Vec<Finding> {
 fn shortfalls(facts: &Facts) -> Option<Finding> {
     let ShortfallPage { shortfalls, unrepaired } =
         &facts.ledgers[LedgerId::VENUE.index()].shortfalls;
-    // The hold that awaits those links has a finding of its own.
+    // A closed venue that awaits those links has a finding of its own.
     let is_held = facts.risk.as_ref().is_none_or(|it| it.pause == Some(Pause::Restored));
     let ledgers =
         unrepaired.iter().filter(|_| !is_held).flat_map(|it| facts.ledgers.get(it.index()));
@@ -41,6 +42,25 @@ fn shortfalls(facts: &Facts) -> Option<Finding> {
         ),
         "`tidewater operator shortfalls` lists them, and says what to propose",
     ))
+}
+
+/// With a majority silent, `prices_stale` says what to do.
+fn silent_reporters(facts: &Facts) -> Option<Finding> {
+    let all = &facts.ledgers[LedgerId::VENUE.index()].reporters;
+    let describe = |it: &ListedReporter| match it.reported_at {
+        Some(stamp) => format!("{} (since {stamp})", it.key),
+        None => format!("{} (has never reported)", it.key),
+    };
+    let silent = Vec::from_iter(all.iter().filter(|it| it.silent).map(describe));
+    let (names, spare) =
+        (listed(&silent)?, (all.len() - silent.len()).checked_sub(all.len() / 2 + 1)?);
+    let problem =
+        format!("{} of the {} price reporters went silent: {names}", silent.len(), all.len());
+    let fix = "start that price feed again and check its source, or have the operators replace the reporter";
+    Some(match spare {
+        0 => Finding::error("reporter_silent", problem + ". Losing one more stops every fill", fix),
+        _ => Finding::warning("reporter_silent", problem, fix),
+    })
 }
 
 fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
@@ -83,14 +103,16 @@ fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
     [old, suspect, halted].into_iter().flatten()
 }
 
-fn pause(risk: &Risk) -> Option<Finding> {
-    let pause = risk.pause?;
+/// A closed venue has a finding of its own, unless it runs the previous release.
+fn pause(facts: &Facts, risk: &Risk) -> Option<Finding> {
+    let pause =
+        risk.pause.filter(|_| facts.ledgers[LedgerId::VENUE.index()].reopening.is_none())?;
     let problem = format!("the venue fills, releases and pays nothing {pause}");
     Some(match pause {
         Pause::Restored => Finding::error(
             "venue_paused",
             problem,
-            "repair or suspend each link, even that of a retired ledger",
+            "install this release on its replicas, and follow the runbook's \"Restore a ledger\"",
         ),
         _ => Finding::warning("venue_paused", problem, "wait; it takes seconds"),
     })

@@ -6,6 +6,9 @@ use wire::*;
 
 use crate::{Card, Error, Result};
 
+/// The fewest reporters that outvote a liar, and go on without a dead one.
+const REPORTERS_MIN: usize = 3;
+
 /// One party's part of a deployment. It is public, and may be edited before it is shared.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +54,17 @@ pub fn ledger(name: &str, cards: &[Card], operators: Vec<Key>) -> Result<LedgerI
     Ok(info)
 }
 
+/// Whether the public can reach none of a ledger's replicas. RFC 6761 reserves `.test` for tests.
+fn is_rehearsal(ledger: &LedgerInfo) -> bool {
+    let is_test =
+        |address: &str| address.rsplit_once(':').is_some_and(|it| it.0.ends_with(".test"));
+    ledger
+        .replicas
+        .iter()
+        .map(|it| &it.client_address)
+        .all(|it| stream::is_loopback(it) || is_test(it))
+}
+
 impl Charter {
     pub fn check(&self) -> Result<()> {
         self.ledger.check()?;
@@ -59,6 +73,11 @@ impl Charter {
         Refusal::unless(self.assets.is_empty(), "assets live on collateral ledgers")?;
         venue.protocol.check()?;
         venue.terms.check()?;
+        Refusal::unless(
+            venue.terms.reporters.len() >= REPORTERS_MIN || is_rehearsal(&self.ledger),
+            "a venue needs at least three price reporters, or one of them alone could set or stop \
+             every price; only a rehearsal, on loopback or on names under .test, may have fewer",
+        )?;
         Ok(venue.markets.iter().try_for_each(Market::check)?)
     }
 
@@ -145,6 +164,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         later: Default::default(),
         added_links: vec![],
         later_operators: Default::default(),
+        founding_version: Some(Version::CURRENT),
     };
     for home in homes {
         let ledger = LedgerId(deployment.ledgers.len() as u16);
@@ -166,20 +186,46 @@ pub fn fingerprint(deployment: &Deployment) -> Hash {
     let markets = markets.iter().flat_map(|it| encode(&("market", it.id, &it.name)));
     let assets = assets.iter().flat_map(|it| encode(&("asset", it.id, &it.name, it.ledger)));
     let later = Vec::from_iter(markets.chain(assets));
-    let overtime =
-        Vec::from_iter(deployment.overtime.iter().flat_map(|it| encode(&("overtime", it))));
-    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later, &overtime])
+    let version = deployment.founding_version.map(|it| encode(&("founding_version", it)));
+    let overtime = deployment.overtime.map(|it| encode(&("overtime", it)));
+    let terms = Vec::from_iter([version, overtime].into_iter().flatten().flatten());
+    Hash::of(&[b"tidewater/deployment/1\0", &encode(deployment), &added, &later, &terms])
 }
 
 #[test]
-fn the_fingerprint_covers_later_listings_the_overtime_and_the_mark_of_a_drill() {
+fn the_fingerprint_covers_later_listings_the_newer_terms_and_the_mark_of_a_drill() {
     let founded = fixtures::deployment(1);
     let listing = |name: &str| {
         let markets = vec![MarketName { id: MarketId(3), name: name.into() }];
         Deployment { later: Names { markets, assets: vec![] }, ..founded.clone() }
     };
     let drill = Deployment { drill: !founded.drill, ..founded.clone() };
+    let newer = Deployment { founding_version: Some(Version::V6), ..founded.clone() };
     let brief = Deployment { overtime: Some(Span::hours(1)), ..founded.clone() };
-    let all = [listing("DOGE"), listing("PEPE"), drill, brief, founded].map(|it| fingerprint(&it));
-    assert_eq!(std::collections::BTreeSet::from(all).len(), 5);
+    let all =
+        [listing("DOGE"), listing("PEPE"), drill, newer, brief, founded].map(|it| fingerprint(&it));
+    assert_eq!(std::collections::BTreeSet::from(all).len(), 6);
+}
+
+#[test]
+fn only_a_rehearsal_is_founded_with_fewer_than_three_reporters() {
+    let Deployment { id, protocol, overtime, venue: terms, ledgers, .. } = fixtures::deployment(1);
+    let found = |count: usize, host: &str| {
+        let reporters =
+            (0..count).map(|it| fixtures::key("reporter", LedgerId::VENUE, it).public());
+        let terms = VenueTerms { reporters: reporters.collect(), ..terms.clone() };
+        let mut ledger = ledgers[0].clone();
+        for (port, replica) in (7_100..).zip(&mut ledger.replicas) {
+            replica.client_address = format!("{host}:{port}");
+        }
+        let venue = Some(VenueCharter { protocol, overtime, terms, markets: vec![] });
+        let home = Charter { venue: None, ledger: ledgers[1].clone(), assets: vec![] };
+        join(id, vec![Charter { venue, ledger, assets: vec![] }, home]).map_err(|it| it.to_string())
+    };
+    for (count, host) in [(1, "venue.example.com"), (2, "10.0.0.7"), (1, "venue.test.com")] {
+        assert!(found(count, host).unwrap_err().contains("three price reporters"));
+    }
+    for (count, host) in [(3, "venue.example.com"), (1, "127.0.0.1"), (1, "venue.test")] {
+        found(count, host).unwrap();
+    }
 }

@@ -70,6 +70,10 @@ pub enum Query {
     RepairPrices,
     /// From version 6: the overtime that a collateral `ledger` gives, or that the venue counts on there.
     Overtime { ledger: LedgerId },
+    /// Either ledger: what it waits for, if a restore has closed it.
+    Reopening,
+    /// Venue, from version 6: when each price reporter last reported.
+    Reporters,
 }
 
 /// The answer to a [`Query`].
@@ -109,6 +113,18 @@ pub enum View {
     Shortfalls(ShortfallPage),
     RepairPrices(Vec<AssetPrice>),
     Overtime(Overtime),
+    Reopening(Option<Reopening>),
+    Reporters(Vec<ListedReporter>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ListedReporter {
+    pub key: Key,
+    /// When its newest report was made, if it has made any.
+    pub reported_at: Option<Stamp>,
+    /// Whether it has no report that is recent enough to count.
+    pub silent: bool,
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.
@@ -428,9 +444,7 @@ pub enum Pause {
     Sweep,
     #[strum(to_string = "while it writes down a deficit")]
     WriteDown,
-    #[strum(
-        to_string = "after a restore, until its links are repaired and earlier commands have expired"
-    )]
+    #[strum(to_string = "after a restore, until its operators reopen it")]
     Restored,
 }
 

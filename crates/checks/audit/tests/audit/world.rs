@@ -231,7 +231,49 @@ impl World {
         ]
     }
 
+    /// Repairs a link, and then reopens each restored ledger that has nothing left to repair.
     pub fn repair(&mut self, ledger: LedgerId, cash_max: Usd) {
+        self.repair_link(ledger, cash_max);
+        self.reopen();
+    }
+
+    pub fn reopen(&mut self) {
+        let is_ready = |it: Option<Reopening>| {
+            it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation)
+        };
+        if self.collateral.iter().map(Solo::reopening).chain([self.venue.reopening()]).any(is_ready)
+        {
+            self.outlast_old_commands();
+        }
+        for place in 0..self.collateral.len() {
+            if is_ready(self.collateral[place].reopening()) {
+                let home = &self.collateral[place];
+                self.operate(home.id(), home.plan_reopening(&[])).unwrap();
+            }
+        }
+        if is_ready(self.venue.reopening()) {
+            self.reopen_venue_without(&[]);
+        }
+    }
+
+    pub fn reopen_venue_without(&mut self, abandoned: &[LedgerId]) {
+        self.outlast_old_commands();
+        self.operate(VENUE, self.venue.plan_reopening(abandoned)).unwrap();
+        self.pass(4);
+    }
+
+    /// Waits until no command from before a restore can run.
+    pub fn outlast_old_commands(&mut self) {
+        let waits = |it: &Self| {
+            let homes = it.collateral.iter().map(Solo::wait_to_reopen);
+            homes.chain([it.venue.wait_to_reopen()]).any(|wait| wait > Some(Span(0)))
+        };
+        while waits(self) {
+            self.pass(1);
+        }
+    }
+
+    pub fn repair_link(&mut self, ledger: LedgerId, cash_max: Usd) {
         for (ledger, half) in self.plan_repair(ledger, cash_max) {
             self.operate(ledger, half).unwrap();
         }
@@ -356,7 +398,9 @@ fn found_v1(deployment: &Deployment) -> (Solo<Versioned>, [Solo<Collateral>; 2])
 }
 
 fn export<R: Rules>(solo: &Solo<R>) -> Vec<Observation> {
-    let pages = Export::of(solo.ledger.clone()).map(Result::unwrap).chain([vec![]]);
+    let pages = Export::of(fixtures::with_views(&solo.ledger).into_owned())
+        .map(Result::unwrap)
+        .chain([vec![]]);
     let (ledger, at) = (solo.id(), *solo.ledger.last());
     pages.map(|page| Observation::State { ledger, at, page: page.into() }).collect()
 }
@@ -372,7 +416,7 @@ fn commit<R: Rules>(solo: &mut Solo<R>, block: Block, moment: &mut Moment, tape:
 }
 
 fn read<R: Rules>(solo: &Solo<R>, query: Query, moment: Moment, tape: &mut Tape) {
-    let view = solo.ledger.query(&query).unwrap();
+    let view = solo.query(&query).unwrap();
     let reading =
         Reading { ledger: solo.id(), query, asked: Some(Moment(moment.0 + 1)), at: solo.now, view };
     tape.told.push(Observation::Read(reading.into()));

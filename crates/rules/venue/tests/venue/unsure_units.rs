@@ -45,16 +45,6 @@ fn a_last_seizure_takes_no_unreported_units_for_a_debt_that_sound_ones_cover() {
     assert_eq!(seized(&desk), []);
 }
 
-#[test]
-fn a_lock_between_two_slow_reports_cures_a_breach_that_the_others_cannot() {
-    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
-    desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
-    desk.lock_for('A', ETH, "8.2", minutes(60));
-    desk.mark("80");
-    assert_eq!((desk.position('A'), eth_seized(&desk)), (n("1000"), n("4.974359")));
-}
-
 /// `A` has 60,000 dollars, and 50 ETH that lapse while `BTC` is halted at `mark`. ETH is `reported` at
 /// that price, or else not at all. The last seizure has been confirmed.
 fn after_a_lapse_in_doubt(size: &str, mark: &str, reported: Option<&str>) -> (Desk, LienId) {

@@ -250,9 +250,49 @@ impl World {
         self.repair_venue(cash_max);
     }
 
+    /// Repairs the link, and then reopens what that lets it.
     pub fn repair(&mut self, cash_max: i128) {
+        self.repair_link(cash_max);
+        self.reopen();
+    }
+
+    /// Runs a whole repair, and leaves a restored ledger closed.
+    pub fn repair_link(&mut self, cash_max: i128) {
         self.begin_repair(cash_max);
         self.relay();
+    }
+
+    /// Waits, with the relay running, until no command from before a restore can run.
+    pub fn outlast_old_commands(&mut self) {
+        while self.venue.wait_to_reopen().max(self.home.wait_to_reopen()) > Some(Span(0)) {
+            self.pass(Span::seconds(1));
+            self.carry_to_home();
+            self.carry_to_venue();
+        }
+    }
+
+    /// Reopens each restored ledger that has nothing left to repair.
+    pub fn reopen(&mut self) {
+        let is_ready = |it: Option<Reopening>| {
+            it.is_some_and(|it| it.unrepaired.is_empty() && !it.needs_activation)
+        };
+        let ready = [self.venue.reopening(), self.home.reopening()].map(is_ready);
+        if ready == [false; 2] {
+            return;
+        }
+        self.outlast_old_commands();
+        if ready[0] {
+            self.operate_venue(self.venue.plan_reopening(&[])).unwrap();
+        }
+        if ready[1] {
+            self.home.operate(self.home.plan_reopening(&[])).unwrap();
+        }
+        self.relay();
+    }
+
+    pub fn reopen_venue_without(&mut self, abandoned: &[LedgerId]) -> Outcome {
+        self.outlast_old_commands();
+        self.operate_venue(self.venue.plan_reopening(abandoned))
     }
 
     /// Why the venue and the collateral ledger have frozen their ends.
@@ -267,7 +307,7 @@ impl World {
     }
 
     pub fn account_of(&self, account: Key) -> Account {
-        let view = self.venue.ledger.query(&Query::Account { account });
+        let view = self.venue.query(&Query::Account { account });
         let Ok(View::Account(account)) = view else { panic!("{view:?}") };
         *account
     }
@@ -299,7 +339,7 @@ impl World {
     }
 
     pub fn risk(&self) -> Risk {
-        let Ok(View::Risk(risk)) = self.venue.ledger.query(&Query::Risk) else { panic!() };
+        let Ok(View::Risk(risk)) = self.venue.query(&Query::Risk) else { panic!() };
         *risk
     }
 
@@ -309,13 +349,13 @@ impl World {
     }
 
     pub fn statement(&self) -> (Statement, Vec<Difference>) {
-        let view = self.venue.ledger.query(&Query::Statement { ledger: HOME, skip: 0 });
+        let view = self.venue.query(&Query::Statement { ledger: HOME, skip: 0 });
         let Ok(View::Statement(page)) = view else { panic!("{view:?}") };
         (page.statement.expect("a repair has ended"), page.differences)
     }
 
     pub fn shortfalls(&self) -> Vec<(Key, Usd)> {
-        let view = self.venue.ledger.query(&Query::Shortfalls { after: None });
+        let view = self.venue.query(&Query::Shortfalls { after: None });
         let Ok(View::Shortfalls(page)) = view else { panic!("{view:?}") };
         page.shortfalls.iter().map(|it| (it.account, it.value)).collect()
     }
