@@ -7,7 +7,6 @@ use wire::{
     Span, Usd, Version,
 };
 
-use crate::overtime::venue_knows_overtime;
 use crate::sub_accounts::Destination;
 use crate::{Collateral, LIENS_PER_OWNER_MAX, funds};
 
@@ -251,10 +250,7 @@ impl Collateral {
         added: Amount,
         expiry: Height,
     ) -> Result<(), Refusal> {
-        // A venue that has written its claim off would never claim the renewed lien.
-        if lien.expiry <= context.block.height && !venue_knows_overtime(context) {
-            return Err(Refusal::LinkStale { ledger: LedgerId::VENUE });
-        }
+        self.endings.require_claimed(lien.expiry, context.block.height)?;
         match context.version != Version::V1 && self.is_backlogged(context) {
             true => self.backlog.admit(lien, added, expiry, context.block.height),
             false => Ok(()),

@@ -8,7 +8,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_flag_and, write_flag_and};
 use ledger::{Context, LinkState};
-use wire::{Change, Deployment, LedgerId, Message, OVERTIME_USUAL, Overtime, Span};
+use wire::{
+    Change, Deployment, Height, LedgerId, Message, OVERTIME_USUAL, Overtime, Refusal, Span,
+};
 
 use crate::Collateral;
 
@@ -24,8 +26,8 @@ pub(crate) struct Endings {
 enum Phase {
     /// Overtime will be this long.
     Before(Span),
-    /// The venue has been `told` if it was sent the overtime while it was known to read that.
-    Begun { overtime: Overtime, told: bool },
+    /// The venue was `told` at this height, and has been known to run version 6 ever since.
+    Begun { overtime: Overtime, told: Option<Height> },
 }
 
 /// Every state that an earlier release stored.
@@ -59,6 +61,19 @@ impl Endings {
             Phase::Begun { overtime, .. } => Some(overtime),
         }
     }
+
+    /// Refuses to renew a lien that expired before the venue knew of overtime. The venue may have written its
+    /// claim off, and would never claim the renewed lien.
+    pub fn require_claimed(&self, expiry: Height, now: Height) -> Result<(), Refusal> {
+        match self.phase {
+            _ if expiry > now => Ok(()),
+            Phase::Begun { told: Some(told), .. } => Refusal::unless(
+                expiry > told,
+                "this lien expired before the venue knew of its overtime; lock another",
+            ),
+            _ => Err(Refusal::LinkStale { ledger: LedgerId::VENUE }),
+        }
+    }
 }
 
 impl Collateral {
@@ -70,23 +85,23 @@ impl Collateral {
             // The venue may still claim a lien that has just ended here.
             let from = self.liens.last_end().max(context.block.height).plus(1);
             let overtime = Overtime { from, heights: self.protocol.heights_ceil(span) };
-            self.endings.phase = Phase::Begun { overtime, told: false };
+            self.endings.phase = Phase::Begun { overtime, told: None };
         }
     }
 
     /// Tells the venue again whenever it has newly proved that it runs version 6, as after a repair.
     pub(crate) fn announce_overtime(&mut self, context: &mut Context) {
         if let Phase::Begun { overtime, told } = &mut self.endings.phase {
-            let was_told = std::mem::replace(told, venue_knows_overtime(context));
+            let was_told = told.is_some();
+            *told = venue_knows_overtime(context).then(|| told.unwrap_or(context.block.height));
             let is_open = context.peers.iter().all(|it| it.state == LinkState::Open);
-            if *told && !was_told && is_open && overtime.heights > 0 {
+            if told.is_some() && !was_told && is_open && overtime.heights > 0 {
                 context.send(LedgerId::VENUE, Message::Overtime { overtime: *overtime });
             }
         }
     }
 }
 
-/// A venue of an earlier version writes a claim off at its expiry.
-pub(crate) fn venue_knows_overtime(context: &Context) -> bool {
+fn venue_knows_overtime(context: &Context) -> bool {
     context.peer(LedgerId::VENUE).is_some_and(|it| it.version.has(Change::Overtime))
 }

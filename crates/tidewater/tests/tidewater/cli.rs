@@ -104,8 +104,11 @@ async fn a_lock_says_what_was_returned_and_a_release_what_was_seized() {
     rig.operate(VENUE, Operation::SetSupplyCap { asset: SALT, cap }).await.unwrap();
     shell.text("keys new").await;
     shell.text("faucet SALT 1500").await;
+    let said = shell.text("lock SALT 1500").await;
+    let (credit, dates) = said.split_once('\n').unwrap();
+    assert!(dates.starts_with("It expires at height") && dates.contains("2s later"), "{dates}");
     assert_eq!(
-        shell.text("lock SALT 1500").await,
+        credit,
         "Lien 1-2 holds 1000 SALT. The venue returned 500 for want of room under the asset's \
          supply cap, and gives $980 of credit for the rest."
     );

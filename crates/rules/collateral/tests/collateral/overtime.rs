@@ -73,14 +73,16 @@ fn a_lien_can_be_seized_and_dropped_until_its_end_and_then_returns() {
 fn a_lien_in_overtime_is_extended_only_if_the_venue_still_claims_it() {
     let mut world = World::of(&deployment(2));
     world.venue.version = Version::V5;
-    let lien = world.lock(300, HOUR);
+    let (lien, later) = (world.lock(300, HOUR), world.lock(300, Span::hours(3)));
     world.exchange();
     world.home.wait(Span::hours(2));
     assert_eq!(code(world.ask(Action::Extend { lien, life: HOUR })), "link_stale");
     world.venue.version = Version::V6;
     world.exchange();
-    assert_eq!(code(world.ask(Action::Extend { lien, life: HOUR })), "ok");
-    assert_eq!(world.ends(), [Some(108_000 + DAY)]);
+    world.home.wait(Span::hours(2));
+    assert!(world.ask(Action::Extend { lien, life: HOUR }).is_err_and(|it| !it.is_retryable()));
+    assert_eq!(code(world.ask(Action::Extend { lien: later, life: HOUR })), "ok");
+    assert_eq!(world.ends(), [Some(36_000 + DAY), Some(180_000 + DAY)]);
 }
 
 #[test]

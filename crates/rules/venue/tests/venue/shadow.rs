@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::Rules;
 use wire::*;
 
-use crate::desk::{Desk, ETH};
+use crate::desk::Desk;
 
 const FINE: i128 = MICRO * FinePrice::PER_MICRO;
 
