@@ -10,4 +10,6 @@
 
 **Cost.** A call may leave a pool short until the next report.
 
-**Test.** `a_short_pool_calls_in_only_the_units_that_a_report_vouches_for`, and the audit's `a_short_pool_calls_in_unreported_units`.
+From version 6 [no lock waits for a report](lock-just-after-a-feed-dies.md), so such units pay like any others.
+
+**Test.** The audit's `a_short_pool_calls_in_unreported_units`.

@@ -1,7 +1,7 @@
 //! The rules that a version changed in code that also runs earlier versions. A logged block must
 //! replay as it first ran, so each such rule keeps both forms, and asks [`Version::has`] which applies.
 //!
-//! The live venue runs versions 4 and 5. Earlier ones run on the frozen venues.
+//! The live venue runs only the newest version. Earlier ones run on the frozen venues.
 
 use std::cell::RefCell;
 use std::panic::Location;
@@ -42,8 +42,6 @@ changes! {
         StopsProtectPositions,
         /// A fired order gets past any number of its own and its relatives' orders.
         LegsPassRelatives,
-        /// Closes in several markets cannot count the same solvency toward their rebates.
-        RebatesNeedMargin,
     }
 
     V5 {

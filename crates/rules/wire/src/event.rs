@@ -78,7 +78,7 @@ pub enum Event {
     Payout { account: Key, payout: Payout },
     /// Venue: the account's orders in one market, or in all, are no longer open and cannot fill.
     /// Each leaves the book with an `Order` event, in this block or a later one.
-    /// From version 4, a dead-man's switch leaves reduce-only stops and take-profits open.
+    /// From version 4, a dead-man's switch leaves reduce-only stops and take-profits open. From version 6, so does a liquidation.
     OrdersVoided { account: Key, market: Option<MarketId>, change: OrderChange },
     /// Venue: `amount` of a lock or top-up was dropped at once. `claim` is what was kept.
     LockReturned { account: Key, claim: Claim, amount: Amount, cause: ReturnCause },
