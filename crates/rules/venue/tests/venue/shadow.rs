@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::Rules;
 use wire::*;
 
-use crate::desk::{Desk, ETH};
+use crate::desk::Desk;
 
 const FINE: i128 = MICRO * FinePrice::PER_MICRO;
 
@@ -24,10 +24,6 @@ pub struct Shadow {
     for_owners: BTreeMap<SeizureId, (Seizure, Option<Seizure>)>,
     /// The venue's own records of those, after the last block.
     records: Vec<HeldSeizure>,
-    /// When each asset's last accepted price was reported.
-    reported: BTreeMap<AssetId, Stamp>,
-    /// The last reported prices that have yet to be accepted, and when they came.
-    unread: BTreeMap<AssetId, (Price, Stamp)>,
     /// The assets in doubt, each with the suspect price, if any, that was last reported.
     fallen: BTreeMap<AssetId, Price>,
 }
@@ -89,9 +85,8 @@ impl Shadow {
     pub fn follow(&mut self, desk: &Desk, outcomes: &[Outcome]) {
         let listings = desk.listings();
         self.of(Key::FUND);
-        self.follow_reports(desk, &listings);
         for event in &desk.events {
-            self.follow_falls(event, desk.now, listings.terms.price_age_max);
+            self.follow_falls(event);
             self.apply(event);
         }
         self.follow_further_holds(desk);
@@ -195,27 +190,7 @@ impl Shadow {
         self.accounts.entry(key).or_default()
     }
 
-    /// A report vouches for what was locked while it was overdue, once its price is accepted. Reports
-    /// are read once a pace, so that may be some blocks later.
-    fn follow_reports(&mut self, desk: &Desk, listings: &Listings) {
-        for asset in desk.deployment.assets.iter().map(|it| it.id) {
-            if desk.reporting && !(desk.dead_feeds && asset == ETH) {
-                self.unread.insert(asset, (desk.prices[asset.index()], desk.now));
-            }
-            let ListedAsset { price, doubt, .. } = &listings.assets[asset.index()];
-            if let Some(&(unread, at)) = self.unread.get(&asset)
-                && doubt.is_none()
-                && Some(unread) == *price
-            {
-                self.reported.insert(asset, at);
-                self.unread.remove(&asset);
-                self.accounts.values_mut().for_each(|it| _ = it.before_fall.remove(&asset));
-            }
-        }
-    }
-
-    fn follow_falls(&mut self, event: &Event, now: Stamp, price_age_max: Span) {
-        let is_overdue = |at: &Stamp| now.since(*at).0 > price_age_max.0 / 4;
+    fn follow_falls(&mut self, event: &Event) {
         match *event {
             Event::Doubt { of: Priced::Asset { asset }, doubt } => match doubt {
                 Some(Doubt::Suspect { reported }) => _ = self.fallen.insert(asset, reported),
@@ -226,9 +201,7 @@ impl Shadow {
                 }
             },
             Event::Claim { account, claim, change: ClaimChange::Locked, amount }
-                if amount > Amount::ZERO
-                    && (self.fallen.contains_key(&claim.asset)
-                        || self.reported.get(&claim.asset).is_some_and(is_overdue)) =>
+                if amount > Amount::ZERO && self.fallen.contains_key(&claim.asset) =>
             {
                 let ledger = claim.lien.ledger;
                 let Rebuilt { claims, before_fall, .. } = self.of(account);

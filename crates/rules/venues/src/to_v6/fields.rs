@@ -14,6 +14,7 @@ use venue_v5::parts::{Queues, Shared, Traders, Treasury};
 use venue_v5::state::account::Account;
 use venue_v5::state::book::Book;
 use venue_v5::state::books::Books;
+use venue_v5::state::claim_rows::Rare;
 use venue_v5::state::claims::{Claimed, Place};
 use wire::Version;
 
@@ -76,8 +77,12 @@ fn shared(old: &Shared) -> Fields {
 }
 
 fn traders(old: &Traders) -> Fields {
-    let (accounts, claims) = (NO_ROWS, (NO_ROWS, NO_ROWS, &old.claims.rare));
+    let (accounts, claims) = (NO_ROWS, (NO_ROWS, NO_ROWS, rare(&old.claims.rare)));
     fields![accounts, claims, old.orders, queues(&old.queues), old.totals]
+}
+
+fn rare(old: &Rare) -> Fields {
+    fields![Vec::from_iter(old.before_falls.0.iter().map(|(owner, it)| (owner, it.units)))]
 }
 
 fn queues(old: &Queues) -> Fields {
