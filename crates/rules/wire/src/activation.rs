@@ -25,11 +25,6 @@ impl Version {
     /// The newest version of the previous release, which is the only one that this program runs beside.
     pub const PREVIOUS_RELEASE: Self = Self::V5;
 
-    /// Whether it brings a new form of price report, which reporters must be upgraded to send.
-    pub fn changes_reports(self) -> bool {
-        self == Self::V4
-    }
-
     /// Refuses a command that a ledger cannot log while it runs this version.
     pub fn require_known(self, action: &Action) -> Result<(), Refusal> {
         // Reading each instruction would be a trip to memory.
