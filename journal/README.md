@@ -12,6 +12,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [The sweep, prices in doubt and write-downs](sweep.md)
 - [Forced closes by account and by market](losses-by-market.md)
 - [Seizing less often](seizing-less.md)
+- [Overtime: why a lien outlives its expiry](overtime.md)
 - [Why a lapsed claim backs nothing new](sealed-claims.md)
 - [Seizing at a price in doubt](provisional-seizures.md)
 - [Believing a slide sooner](slides.md)

@@ -10,15 +10,15 @@ Money:
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean.
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
 - A lapse may free a sound lien on the strength of a claim on a dark link.
-- After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
-- A provisional seizure's correction may land late with under a window of lag.
+- At a lien's end: after a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
+- At a lien's end: a provisional seizure's correction may land late with under a window of lag.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - Three power cuts about 7 s apart fired dead-man's switches that had hours left.
-- A hold in flight on a ledger that is lost for good may leave its owner's cash provisional for ever.
+- At a lien's end: a hold in flight on a ledger that is lost for good may leave its owner's cash provisional for ever.
 - A lapse whose close waits for a spared maker is sealed that much later, which comes off its window: 4 s, or up to 34 s if a ledger keeps changing leaders.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
-- A trader could time a lapse to a dead feed, and so cap its loss. `backing` may offset provisional cash against an unrelated overdue seizure.
+- `backing` may offset provisional cash against an unrelated overdue seizure.
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
 - A bid that is cancelled and placed again in each block's first round counts for funding, although only the takers after it could meet it. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
