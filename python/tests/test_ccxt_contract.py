@@ -8,7 +8,7 @@ from functools import partial
 import ccxt
 import pytest
 
-from stand_in import ACCOUNT, BOB, after, with_a_market
+from stand_in import ACCOUNT, BOB, after, clock, with_a_market
 from tidewater import SecretKey
 from tidewater.ccxt import AsyncTidewater, Tidewater
 
@@ -115,6 +115,27 @@ def test_an_edit_that_ran_returns_though_the_order_cannot_be_read_again(make, ga
     assert (order["id"], order["status"], len(gateway.commands)) == ("7", "open", 1)
 
 
+@pytest.mark.parametrize(
+    "lie",
+    [
+        {},
+        {"id": 8},
+        {"status": "cancelled"},
+        {"status": "filled", "filled": "1"},
+        {"filled": "0.5"},
+        {"order": report(7, 0)["order"] | {"kind": {"type": "limit", "price": "50"}}},
+        {"order": report(7, 0)["order"] | {"size": "3"}, "filled": "2"},
+    ],
+)
+def test_a_gateways_report_cannot_change_the_result_of_an_edit(make, gateway, file, lie):
+    _, call = make(options={"client": {"deployment": file}})
+    gateway.answers["/v1/listings"]["value"]["assets"] = []
+    gateway.answers[ACCOUNT + "/orders/7"] = report(7, 0) | lie
+    order = call("edit_order", "7", BTC, "limit", "buy", 1, 99)
+    assert [order[it] for it in ("id", "status", "price", "remaining")] == ["7", "open", 99, 1]
+    assert order["filled"] == (None if lie else 0)
+
+
 def test_an_order_of_another_symbol_is_neither_cancelled_nor_fetched(make, gateway):
     _, call = make()
     figures = ("cash", "balance", "credit", "equity", "maintenance", "initial", "free")
@@ -193,6 +214,16 @@ def test_a_timeout_is_not_raised_while_the_order_can_still_run(make, gateway):
     with pytest.raises(ccxt.RequestTimeout):
         call("create_order", BTC, "limit", "buy", 1, 99)
     assert time.monotonic() - began >= 2
+
+
+def test_a_gateway_cannot_bring_a_timeout_forward_with_a_false_clock(make, gateway, file):
+    _, call = make(options={"client": {"deployment": file, "deadline": "1s"}})
+    gateway.answers["/v1/listings"]["value"]["assets"] = []
+    gateway.answers["/v1/ledgers/0/clock"] = clock(2)
+    gateway.answers["/v1/commands"] = 400, {}, b'{"error": {"code": "invalid"}, "retry": "no"}'
+    with pytest.raises(ccxt.RequestTimeout):
+        call("create_order", BTC, "limit", "buy", 1, 99)
+    assert time.time() * 1e6 >= gateway.commands[0]["deadline"]
 
 
 def test_a_limit_is_never_rounded_past_itself_nor_to_a_waived_tick(make, gateway):

@@ -56,6 +56,14 @@ class Clocks:
         await self._shared.refresh(ledger, is_stale, partial(self._read, ledger))
         return self._readings[ledger]
 
+    def most_left(self, deadline: int, expires: float) -> float:
+        """Seconds until a `deadline` has passed, which by the gateway's clock `expires` at that
+        `uptime()`. The gateway may have put that clock forward by the skew that is allowed.
+        """
+        left = expires - uptime()
+        by_own_clock = deadline / 1e6 - time.time()
+        return min(max(left, by_own_clock), left + (self._skew_max or 0) / 1e6)
+
     def forget(self) -> None:
         self._readings.clear()
 

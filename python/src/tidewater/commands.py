@@ -103,7 +103,8 @@ class Commands:
         try:
             return await self._settle(signed, expires)
         except OutcomeUnknown as unknown:
-            unknown.runs_until = time.monotonic() + expires - uptime()
+            left = self._clocks.most_left(signed["command"]["deadline"], expires)
+            unknown.runs_until = time.monotonic() + left
             raise
 
     async def turn(self, call: Call) -> None:

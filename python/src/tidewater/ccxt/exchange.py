@@ -3,6 +3,7 @@
 import heapq
 import sys
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from decimal import Decimal
 from itertools import chain
 from operator import attrgetter
@@ -136,10 +137,15 @@ class Tidewater(MarketData):
             price=self._limit(symbol, side, price),
         )
         result = client.order(instruction, call=call)
-        try:
-            return self._reported(client.order_status(result.order or old.id))
-        except TidewaterError:  # The edit has run, and any error would say that it had not.
-            return self._order(self._in(market, structures.edited_order(old, result)))
+        edited = result.order or name.get("order") or old.id
+        # The edit has run, and any error would say that it had not.
+        with suppress(TidewaterError):
+            report = client.order_status(edited)
+            is_same = (report.id, report.order.market, report.order.side) == (edited, market, side)
+            if is_same and structures.shows_edit(report, instruction, result):
+                return self._reported(report)
+        fields = structures.edited_order(old, instruction, result) | {"id": str(edited)}
+        return self._order(self._in(market, fields))
 
     @translated
     def cancel_order(

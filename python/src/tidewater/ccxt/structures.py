@@ -186,16 +186,30 @@ def placed_order(sent: models.Order, result: models.Result) -> Json:
     }
 
 
-def edited_order(old: models.OrderReport, result: models.Result) -> Json:
+def shows_edit(report: models.OrderReport, edit: Json, result: models.Result) -> bool:
+    """Whether a gateway's `report` agrees with the signed `edit` and the venue's answer to it."""
+    order, is_open = report.order, report.status == "open"
+    shown = {"price": order.kind.price, "trigger": order.trigger and order.trigger.mark}
+    return (
+        is_open == bool(result.open)
+        and (not is_open or order.size - report.filled == result.open)
+        and report.filled >= result.filled
+        and all(edit[name] is None or Decimal(edit[name]) == it for name, it in shown.items())
+        and (edit["total"] is None or Decimal(edit["total"]) == order.size)
+    )
+
+
+def edited_order(old: models.OrderReport, edit: Json, result: models.Result) -> Json:
     """What the venue's answer says of an edit. It does not count fills from before the edit."""
     status = "canceled" if result.type == "cancelled" else "open" if result.open else None
     return {
         **info(result),
         **when(old.placed),
-        "id": str(result.order or old.id),
         "clientOrderId": old.order.client_id,
         "type": order_terms(old.order)["type"],
         "side": old.order.side,
+        "price": edit["price"],
+        "triggerPrice": edit["trigger"],
         "status": status,
         "remaining": str(result.open),
     }
