@@ -39,11 +39,13 @@ export async function readBytes(
   asked: Question,
   answer: SignedAnswer,
 ): Promise<Bytes> {
-  const [top, query, text] = await Promise.all([
-    sha256(bytes(LEAF + asked.nonce)).then((leaf) => root(leaf, answer.path)),
-    sha256(utf8(asked.query)),
-    sha256(utf8(answer.text)),
-  ]);
+  const [nonce, question, reply] = [
+    bytes(LEAF + asked.nonce),
+    utf8(asked.query),
+    utf8(answer.text),
+  ];
+  const [leaf, query, text] = await Promise.all([sha256(nonce), sha256(question), sha256(reply)]);
+  const top = await root(leaf, answer.path);
   const rest = top + CONSISTENCIES[asked.consistency] + JSON_TEXT + query + text;
   return joined([subjectBytes("tidewater/read/1", of), bytes(rest)]);
 }

@@ -91,6 +91,15 @@ test("a false read is not believed", async (context) => {
   }
 });
 
+test("a read in the wrong shape is false, and leaves no rejection to end Node", async (context) => {
+  const { gateway, read } = await reader(context);
+  const parts = [undefined, null, 1, "x", ["x"]];
+  for (const [text, path] of parts.flatMap((text) => parts.map((path) => [text, path]))) {
+    gateway.reshape = (answer) => ({ ...answer, text, path });
+    await assert.rejects(read(), FalseAnswer);
+  }
+});
+
 test("a read that one gateway has spoilt comes from the next", async (context) => {
   const liar = new StandIn();
   liar.tamper = (asked) => ({ ...asked, query: "{}" });

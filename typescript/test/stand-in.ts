@@ -126,6 +126,8 @@ export class StandIn {
   };
   /** What it has the replica sign in place of the client's question. */
   tamper = (asked: Question): Question => asked;
+  /** What it sends in place of a signed read. */
+  reshape = (answer: api.SignedAnswer): object => answer;
 
   /** Serves until the test ends, and returns its address. */
   async start(context: TestContext): Promise<string> {
@@ -198,7 +200,7 @@ export class StandIn {
     const { type } = JSON.parse(asked.query) as api.Query;
     const at = { term: this.term, stamp: this.signedStamp };
     const answer = type === "listings" ? await this.#route("/v1/listings", "") : { at, value: {} };
-    return signedRead(this.service.reader, this.tamper(asked), answer!);
+    return this.reshape(await signedRead(this.service.reader, this.tamper(asked), answer!));
   }
 
   async #evidence({ nonce }: Question): Promise<object> {
