@@ -28,6 +28,7 @@ A proxy stood between each client and a real gateway. It also answered the outco
 
 On an honest cluster, Python and the command line made 1,550 calls with the founding file or its fingerprint. Meanwhile each ledger's leader was killed twice, a new replica took a seat and then led,
 the gateway restarted, and two replicas of each ledger were killed together. No call failed, and the payee had one unit for each transfer.
+With the venue's leader paused for 95% of the time, Python sent 9,000 trades: 1,487 ran, 7,511 expired, 2 were shed, and none was unknown. Heavy shedding was not reached.
 
 The page was only read. It takes markets, positions and orders from signed reads, and prices from feeds. A price that is clicked in the book is filled into the ticket, where the trader sees it.
 
