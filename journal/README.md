@@ -162,6 +162,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Checking the promises from outside](independent-check.md)
 - [Checking every promise of 0.3.0](checking-every-promise.md)
 - [Trying to break revocations, moves and early credits](breaking-the-last-protocols.md)
+- [Trying to break signed answers and reopening](breaking-signed-answers-and-reopening.md)
 - [Seeds, fuzzing, old scripts, a soak and packages for 0.3.0](checks-of-0.3.0.md)
 - [Three jobs, from the docs alone](three-jobs.md)
 - [First tasks in 0.3.0, from the docs alone](first-tasks-in-0.3.0.md)
