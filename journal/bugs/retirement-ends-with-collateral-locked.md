@@ -11,7 +11,9 @@ Refusing the retirement was rejected, because operators must be able to retire a
 
 **Cost:** `status` makes one more query of each retired ledger that answers.
 
-**Still open:** The venue keeps no record of those units. Its metrics leave the link out, and so do both tools while the ledger is silent.
+**Since version 6,** the venue counts what it drops on a link that is not open, so its metrics and both tools see those units while the ledger is silent. The count ends with the repair,
+or after the longest life and overtime of a lien, since a ledger that is off for good would otherwise raise an alert for ever. It starts from zero at the activation.
 
 **Test:** `a_retirement_is_unfinished_while_a_frozen_link_keeps_units_from_their_owners` in crates/access/doctor/src/tests.rs.
 `a_repair_returns_what_a_retirement_dropped_on_a_suspended_link`, in the audit's `membership.rs`, checks the remedy.
+`units_that_a_frozen_link_keeps_on_a_silent_retired_ledger_are_reported` checks the count on real processes.

@@ -84,6 +84,8 @@ impl Ledger {
         shortfalls(after: Option<Key>): Shortfalls -> Shortfalls(ShortfallPage);
         /// Venue, from version 5: the price at which a repair would now value each asset that it can.
         repair_prices(): RepairPrices -> RepairPrices(Vec<AssetPrice>);
+        /// Venue, from version 6: the units that frozen links keep from their owners.
+        unreturned(): Unreturned -> Unreturned(Vec<Unreturned>);
         /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
         unacknowledged(peer: LedgerId, owner: Key): Unacknowledged -> Unacknowledged(Vec<Queued>);
         /// Either ledger: a page of `parent`'s sub-accounts that hold or owe anything here.

@@ -59,8 +59,8 @@ pub fn list_ledgers(
     in_file.chain(added).collect()
 }
 
-/// What a retired ledger still holds for the venue behind a frozen link, in words. The venue forgets
-/// what it returns on such a link, so only the ledger's own `supplies` show it, until a repair.
+/// What a retired ledger still holds for the venue behind a frozen link, in words. Its own
+/// `supplies` show that exactly, and under any version of the venue.
 pub fn unreturned(ends: [Option<&LinkView>; 2], supplies: &[Supply]) -> Vec<String> {
     if ends.into_iter().flatten().all(|link| link.frozen.is_none()) {
         return vec![];

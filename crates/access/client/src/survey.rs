@@ -139,8 +139,19 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
         true => tokio::time::timeout(within, books).await.ok().and_then(Result::ok),
         false => None,
     };
+    let unreturned_units = match views[0]
+        .iter()
+        .flat_map(|it| &it.links)
+        .any(|it| it.retired && it.frozen.is_some())
+    {
+        true => read(client.venue(), within, client.venue().unreturned()).await.1,
+        false => None,
+    };
     let has_left = |link: &LinkView| {
-        books.as_ref().is_some_and(|(risk, listings)| link.has_left(&risk.value, &listings.value))
+        unreturned_units.iter().flatten().all(|it| it.ledger != link.peer)
+            && books
+                .as_ref()
+                .is_some_and(|(risk, listings)| link.has_left(&risk.value, &listings.value))
     };
     let mut links = vec![];
     for home in &client.ledgers()[1..] {

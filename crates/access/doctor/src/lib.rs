@@ -80,6 +80,8 @@ pub struct LedgerFacts {
     pub shortfalls: ShortfallPage,
     /// What it waits for, if a restore has closed it.
     pub reopening: Option<Reopening>,
+    /// At the venue, the units that frozen links keep from their owners.
+    pub unreturned: Vec<Unreturned>,
 }
 
 /// How many items a finding lists before it counts the rest.
@@ -174,9 +176,21 @@ impl Facts {
             return Some(stage);
         }
         let ends = [self.link(LedgerId::VENUE, home), self.link(home, LedgerId::VENUE)];
-        let supplies = self.ledgers[home.index()].supplies.as_deref().unwrap_or_default();
-        let left = client::unreturned(ends, supplies);
+        let left = match &self.ledgers[home.index()].supplies {
+            Some(supplies) => client::unreturned(ends, supplies),
+            None => self.unreturned_on(home),
+        };
         Some(if left.is_empty() { stage } else { LedgerStage::Retiring { left } })
+    }
+
+    /// What the venue has dropped on `home` and could not tell it, in words.
+    fn unreturned_on(&self, home: LedgerId) -> Vec<String> {
+        let in_words = |it: &Unreturned| {
+            let listed = self.listings.as_ref()?.assets.get(it.asset.index())?;
+            Some(format!("{} {} locked", it.amount, listed.asset.name))
+        };
+        let all = self.ledgers[LedgerId::VENUE.index()].unreturned.iter();
+        all.filter(|it| it.ledger == home).filter_map(in_words).collect()
     }
 
     fn unlisted_ledgers(&self) -> Option<Finding> {
@@ -267,8 +281,12 @@ impl LedgerFacts {
         .await;
         let is_restored = overview.as_ref().is_some_and(|(it, _)| !it.value.restores.is_empty());
         let reopening = if is_restored { within(wait, ledger.reopening()).await } else { None };
+        let mut links = overview.iter().flat_map(|(it, _)| &it.value.links);
+        let may_keep = is_venue && links.any(|it| it.retired && it.frozen.is_some());
+        let unreturned = if may_keep { within(wait, ledger.unreturned()).await } else { None };
         Self {
             versions,
+            unreturned: unreturned.map(|it| it.value).unwrap_or_default(),
             reopening: reopening.and_then(|it| it.value),
             link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),

@@ -46,6 +46,7 @@ fn healthy() -> Facts {
             statement: None,
             shortfalls: ShortfallPage::default(),
             reopening: None,
+            unreturned: vec![],
             link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),
             supplies: (id != LedgerId::VENUE)
@@ -285,6 +286,20 @@ fn a_gone_ledgers_link_is_named_while_it_keeps_a_restored_venue_paused() {
         let fixes = Vec::from_iter(facts.diagnose().into_iter().map(|it| it.fix));
         assert!(matches!(&fixes[..], [fix] if fix.contains("`suspend-link ledger1`")), "{fixes:?}");
     }
+}
+
+#[test]
+fn units_that_a_frozen_link_keeps_are_named_while_their_retired_ledger_is_silent() {
+    let mut facts = healthy();
+    stop(&mut facts, 5);
+    facts.ledgers[HOME].supplies = None;
+    let link = &mut view(&mut facts, 0).links[0];
+    (link.retired, link.frozen) =
+        (true, Some(Freeze { cause: FreezeCause::Suspended, evidence: None }));
+    assert_eq!(facts.diagnose(), []);
+    let (ledger, asset, amount) = (LedgerId(1), AssetId(0), Amount::whole(300));
+    facts.ledgers[0].unreturned.push(Unreturned { ledger, asset, amount });
+    assert!(facts.diagnose().iter().any(|it| it.problem.contains("300 ASSET1 locked there")));
 }
 
 #[test]

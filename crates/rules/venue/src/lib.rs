@@ -5,6 +5,7 @@
 //!
 //! Start at `venue.rs`, which gives the order of a block. An order goes through `trading/`, a lien
 //! through `collateral/`, and a breach through `loss/`. All three are judged by `margin.rs`.
+//! `restore/` has what follows a restore or a frozen link.
 //!
 //! The state is in four `parts.rs`, and each rule is a method of the narrowest of the `scopes.rs` that
 //! has all it needs. `state/` lays the parts out in memory, and knows no rule.
@@ -34,10 +35,10 @@ mod preview;
 mod reading;
 mod records;
 mod reports;
+mod restore;
 mod scopes;
 mod settlement;
 mod shards;
-mod shortfalls;
 mod sorting;
 mod standing;
 mod state;

@@ -15,15 +15,16 @@ use wire::{AssetId, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms};
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
 use crate::collateral::stages::Ageing;
-use crate::collateral::statement::{Count, Repairs};
 use crate::loss::fund::Fund;
 use crate::loss::proceeds::Proceeds;
 use crate::loss::review::Trouble;
 use crate::loss::sweep::{Move, Swept};
 use crate::loss::watch::Watch;
 use crate::loss::write_down::WriteDowns;
+use crate::restore::shortfalls::Shortfalls;
+use crate::restore::statement::{Count, Repairs};
+use crate::restore::unreturned::UnreturnedUnits;
 use crate::settlement::Settlement;
-use crate::shortfalls::Shortfalls;
 use crate::state::account::{AccountId, Accounts, BadDebt};
 use crate::state::awaited::AwaitedPrices;
 use crate::state::claims::Claims;
@@ -136,6 +137,7 @@ pub(crate) struct Treasury {
     #[borsh(skip)]
     pub uncounted: Vec<Count>,
     pub counts: Counts,
+    pub unreturned: UnreturnedUnits,
     /// [`stored`](crate::stored) saves them.
     #[borsh(skip)]
     pub shortfalls: Shortfalls,

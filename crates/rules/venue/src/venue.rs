@@ -11,12 +11,11 @@ use wire::{
 use crate::budget::{Allowance, Task};
 use crate::collateral::release::Release;
 use crate::loss::sweep::Sweep;
-use crate::parts::{Counts, Shared, Traders, Treasury};
+use crate::parts::{Shared, Traders, Treasury};
 use crate::settlement::Settlement;
 use crate::state::book::Book;
 use crate::state::books::Books;
 use crate::state::listings::Listings;
-use crate::state::orders::OrderCounts;
 use crate::state::permits::Permits;
 use crate::state::reporting::Reporting;
 use crate::state::totals::AssetTotals;
@@ -103,6 +102,7 @@ impl Rules for Venue {
         let outcomes = self.with_chores(context, |it, context| {
             it.judge_and_trade(context, (inbox, commands), reported, rechecked)
         });
+        self.treasury.unreturned.end_block(context);
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
         context.runner.end_block();
@@ -397,16 +397,6 @@ impl Venue {
                 outcome.expect("every command has run")
             });
         outcomes.collect()
-    }
-
-    /// Other ledgers and traders may know ids that a backup does not, and the result of a forgotten
-    /// seizure must never settle a new one. Fewer than one a microsecond were ever handed out.
-    fn skip_lost_ids(&mut self) {
-        let Counts { last_seizure, last_payout, .. } = &mut self.treasury.counts;
-        let OrderCounts { ids, trades, .. } = &mut self.traders.orders;
-        for last in [last_seizure, last_payout, ids, trades] {
-            *last = self.shared.now.0.max(*last);
-        }
     }
 
     /// Runs a trader's command that is not a trade.

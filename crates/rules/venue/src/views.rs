@@ -78,6 +78,7 @@ impl Venue {
             &Query::Overtime { ledger } if self.shared.links.ledgers().any(|it| it == ledger) => {
                 View::Overtime(self.shared.links.overtimes.of(ledger))
             }
+            Query::Unreturned => View::Unreturned(self.treasury.unreturned.view()),
             Query::RepairPrices => View::RepairPrices(self.shared.repair_prices()),
             _ => return Err(Refusal::WrongLedger),
         })

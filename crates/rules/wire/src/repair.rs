@@ -152,6 +152,16 @@ impl ShortfallPage {
     }
 }
 
+/// Units that the venue no longer claims, and that stay locked on `ledger` because its link is frozen.
+/// They count until the link is repaired, or until their liens must have ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Unreturned {
+    pub ledger: LedgerId,
+    pub asset: AssetId,
+    pub amount: Amount,
+}
+
 /// Cash that `payer` gives toward the [`Shortfall`] of `debtor`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

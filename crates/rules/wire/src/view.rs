@@ -72,6 +72,8 @@ pub enum Query {
     Overtime { ledger: LedgerId },
     /// Either ledger: what it waits for, if a restore has closed it.
     Reopening,
+    /// Venue, from version 6: the units that frozen links keep from their owners.
+    Unreturned,
 }
 
 /// The answer to a [`Query`].
@@ -112,6 +114,7 @@ pub enum View {
     RepairPrices(Vec<AssetPrice>),
     Overtime(Overtime),
     Reopening(Option<Reopening>),
+    Unreturned(Vec<Unreturned>),
 }
 
 /// Roughly how many liens or claims are on a page. Reading one holds up other queries for about 1 ms.

@@ -9,8 +9,8 @@ use wire::{
     Usd,
 };
 
-use super::statement::Count;
 use crate::parts::Treasury;
+use crate::restore::statement::Count;
 use crate::scopes::Custody;
 use crate::state::claims::Claimed;
 

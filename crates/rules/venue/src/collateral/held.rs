@@ -168,7 +168,7 @@ impl Custody<'_> {
 
     /// A restored venue is paused, and may have forgotten that it sent held units back. Settling them
     /// before a statement is compared lets the repair treat each return as any other payout.
-    pub(super) fn settle_held_units_on(&mut self, context: &mut Context, ledger: LedgerId) {
+    pub(crate) fn settle_held_units_on(&mut self, context: &mut Context, ledger: LedgerId) {
         let assets = self.shared.listings.assets.iter();
         let assets = assets.filter(|it| it.terms.ledger == ledger && !it.has_fallen());
         let assets = assets.filter(|it| self.shared.repair_price(it).is_some());

@@ -16,7 +16,7 @@ use crate::{ACCOUNT_CLAIMS_MAX, CLAIM_VALUE_MIN};
 
 /// What a lien holds beyond its claim.
 #[derive(Clone, Copy)]
-pub(super) struct Addition {
+pub(crate) struct Addition {
     pub added: Amount,
     /// How much of that a repair has moved from where the venue was counting it. It is kept whatever
     /// the supply cap, and however little it is worth.
@@ -49,7 +49,7 @@ impl Custody<'_> {
         }
     }
 
-    pub(super) fn lock(
+    pub(crate) fn lock(
         &mut self,
         context: &mut Context,
         lien: LienId,
@@ -95,7 +95,7 @@ impl Custody<'_> {
 }
 
 impl Changing<'_> {
-    pub(super) fn lock(
+    pub(crate) fn lock(
         &mut self,
         context: &mut Context,
         treasury: &mut impl Bookkeeping,
@@ -184,7 +184,7 @@ impl Changing<'_> {
     }
 
     /// Moves a lien's claim and seizures to `expiry`, and returns their place.
-    pub(super) fn move_claim(
+    pub(crate) fn move_claim(
         &mut self,
         treasury: &mut impl Bookkeeping,
         old: Place,

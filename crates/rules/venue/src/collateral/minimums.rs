@@ -26,7 +26,7 @@ impl Treasury {
     }
 
     /// A freeze or a restore may have lost what was sent to `ledger`.
-    pub(super) fn forget_minimums(&mut self, shared: &Shared, ledger: LedgerId) {
+    pub(crate) fn forget_minimums(&mut self, shared: &Shared, ledger: LedgerId) {
         let assets = shared.listings.assets.iter().filter(|it| it.terms.ledger == ledger);
         assets.for_each(|listed| self[listed.terms.id].supply.minimum_sent = None);
     }

@@ -7,12 +7,12 @@ use wire::{
 };
 
 use super::release::check_backlog;
-use super::statement::Count;
 use crate::CLAIM_VALUE_MIN;
 use crate::loss::fund::Reckoned;
 use crate::margin::Staged;
 use crate::math::amount_floor;
 use crate::parts::{Shared, Treasury};
+use crate::restore::statement::Count;
 use crate::scopes::{AccountMut, Custody};
 use crate::state::account::{AccountId, FUND};
 

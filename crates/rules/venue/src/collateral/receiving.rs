@@ -53,7 +53,7 @@ impl Venue {
         for messages in inbox.chunks(WARM_BATCH) {
             self.traders.warm_routes(messages);
             for (source, message) in messages {
-                if self.treasury.repairs.of(*source).arriving.is_some()
+                if self.treasury.repairs.awaits_statement(*source)
                     || !self.custody().route(context, &mut batch, *source, message)
                 {
                     self.custody().apply(context, &mut batch);

@@ -299,7 +299,7 @@ impl Custody<'_> {
     }
 
     /// Applies a seizure's result, if `source` had yet to confirm it.
-    pub(super) fn settle_seizure(
+    pub(crate) fn settle_seizure(
         &mut self,
         context: &mut Context,
         source: LedgerId,
@@ -315,7 +315,7 @@ impl Custody<'_> {
 
 impl AccountMut<'_> {
     /// Applies a seizure's result, unless an earlier one has been.
-    pub(super) fn settle_seizure(
+    pub(crate) fn settle_seizure(
         &mut self,
         context: &mut Context,
         treasury: &mut impl Bookkeeping,

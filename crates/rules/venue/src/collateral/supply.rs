@@ -23,7 +23,7 @@ const DEFAULT_CAP: Usd = Usd::whole(50_000_000);
 /// of that is left for newcomers, once the holders have their reserves.
 const HEADROOM: i128 = 4;
 /// Keeps every sum of an asset's units within 64 bits.
-pub(super) const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
+pub(crate) const CAP_MAX: Amount = Amount(8 * Amount::MAX.0);
 /// How many liens may hold units from before an asset's cap. One block judges them all.
 const EARLY_LIENS_MAX: usize = 4_096;
 

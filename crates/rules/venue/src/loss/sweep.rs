@@ -23,8 +23,8 @@ use crate::math::{
     FINE_UNIT, fine, fine_value_floor, gap, mul_div_ceil, mul_div_floor, value_floor,
 };
 use crate::parts::Shared;
+use crate::restore::shortfalls::Shortfalls;
 use crate::scopes::{AccountMut, AccountRef};
-use crate::shortfalls::Shortfalls;
 use crate::standing::Standing;
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;

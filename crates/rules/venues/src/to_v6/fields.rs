@@ -111,6 +111,8 @@ fn treasury(old: &Treasury) -> Fields {
         old.home_releases,
         old.repairs,
         old.counts,
+        // Version 5 did not count what frozen links kept.
+        NO_ROWS,
     ]
 }
 

@@ -191,3 +191,23 @@ fn retired_keys_force_no_repair() {
     world.block(thief.home.proofs_for(&thief.venue, 0), vec![]);
     assert_eq!(world.freezes(), [None, None], "retired keys froze the link");
 }
+
+#[test]
+fn units_that_a_frozen_link_keeps_are_counted_until_its_repair_or_the_end_of_their_liens() {
+    let unreturned = |world: &World| world.venue.ledger.query(&Query::Unreturned).unwrap();
+    let mut world = World::new();
+    world.operate_venue(Operation::SuspendLink { peer: HOME }).unwrap();
+    world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
+    (0..10).for_each(|_| world.relay());
+    world.reload_venue();
+    assert_eq!((world.claimed(ANN), world.locked(ANN)), (salt(0), salt(5_000)));
+    let kept = Unreturned { ledger: HOME, asset: SALT, amount: salt(10_000) };
+    assert_eq!(unreturned(&world), View::Unreturned(vec![kept]));
+
+    let mut unrepaired = world.clone();
+    unrepaired.pass(Span(LIEN_LIFE_MAX.0 + OVERTIME_MAX.0));
+    world.repair(0);
+    for world in [world, unrepaired] {
+        assert_eq!((unreturned(&world), world.locked(ANN)), (View::Unreturned(vec![]), salt(0)));
+    }
+}

@@ -49,15 +49,27 @@ const ASSET_GAUGES: [Definition<ReadAsset>; 5] = [
     ("outflow_available", "The units that may be paid out now", |it| it.outflow_available),
 ];
 
-pub fn ask_venue(state: &mut dyn LiveState) -> Option<(Risk, Listings)> {
-    match [Query::Risk, Query::Listings].map(|query| state.read(&query).finish(state)) {
-        [Ok(View::Risk(risk)), Ok(View::Listings(listings))] => Some((*risk, listings)),
-        _ => None,
-    }
+/// What the venue says of itself.
+pub struct VenueState {
+    risk: Risk,
+    listings: Listings,
+    unreturned: Vec<Unreturned>,
+}
+
+pub fn ask_venue(state: &mut dyn LiveState) -> Option<VenueState> {
+    let queries = [Query::Risk, Query::Listings, Query::Unreturned];
+    let [Ok(View::Risk(risk)), Ok(View::Listings(listings)), unreturned] =
+        queries.map(|query| state.read(&query).finish(state))
+    else {
+        return None;
+    };
+    // Versions before 6 refuse that query.
+    let unreturned = if let Ok(View::Unreturned(units)) = unreturned { units } else { vec![] };
+    Some(VenueState { risk: *risk, listings, unreturned })
 }
 
 /// `state` is what the venue said, on its replicas.
-pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
+pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
     let mut registry = Registry::with_prefix("tidewater");
     let (status, progress) = (node.describe(), node.consensus.progress());
     let head = node.head.borrow().clone();
@@ -114,7 +126,10 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
         links.extend(head.links.iter().map(|it| it.view(&now)));
         // A retired ledger may be switched off once nothing is left there, and that raises no alert.
         let has_left = |link: &&LinkView| {
-            state.as_ref().map_or(link.retired, |(risk, listings)| link.has_left(risk, listings))
+            state.as_ref().map_or(link.retired, |it| {
+                link.has_left(&it.risk, &it.listings)
+                    && it.unreturned.iter().all(|units| units.ledger != link.peer)
+            })
         };
         read_links(&mut registry, node, &Vec::from_iter(links.iter().filter(|it| !has_left(it))));
     }
@@ -131,9 +146,10 @@ pub fn read(node: &Node, state: Option<(Risk, Listings)>) -> Registry {
             relays.get_or_create(&[("peer", name)]).set(count as f64);
         }
     }
-    if let Some((risk, listings)) = state {
+    if let Some(VenueState { risk, listings, unreturned }) = state {
         read_prices(&mut registry, &listings, &links);
         read_venue(&mut registry, &risk, &listings);
+        read_unreturned(&mut registry, &listings, &unreturned);
     }
     registry
 }
@@ -223,6 +239,16 @@ fn read_venue(registry: &mut Registry, risk: &Risk, listings: &Listings) {
             let units = read(asset).0 as f64 / 1e6;
             family.get_or_create(&[("asset", listed.asset.name.clone())]).set(units);
         }
+    }
+}
+
+fn read_unreturned(registry: &mut Registry, listings: &Listings, unreturned: &[Unreturned]) {
+    let help = "The units that the venue has let go, and that a frozen link keeps locked";
+    let family: Labelled = metric(registry, "unreturned", help);
+    for ListedAsset { asset, .. } in &listings.assets {
+        let kept = unreturned.iter().find(|it| (it.ledger, it.asset) == (asset.ledger, asset.id));
+        let units = kept.map_or(0.0, |it| it.amount.0 as f64 / 1e6);
+        family.get_or_create(&[("asset", asset.name.clone())]).set(units);
     }
 }
 

@@ -462,3 +462,21 @@ async fn a_history_that_missed_what_a_retired_ledger_never_proved_says_how_far_i
     assert!(warns(String::new()).await && warns(format!("--to {missed}")).await);
     assert!(!warns(format!("--to {until}")).await);
 }
+
+#[tokio::test]
+async fn units_that_a_frozen_link_keeps_on_a_silent_retired_ledger_are_reported() {
+    let mut rig = Rig::start().await;
+    rig.margined("ann", 300).await;
+    assert!(rig.verdict().await.is_clean());
+    let (rig, shell) = (&rig, &rig.shell);
+    rig.operate(VENUE, Operation::SuspendLink { peer: SALTMARSH }).await.unwrap();
+    rig.operate(VENUE, Operation::RetireLedger { ledger: SALTMARSH }).await.unwrap();
+    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    let metrics = &rig.client.deployment().ledgers[0].replicas[0].metrics_address;
+    let scrape = |name| crate::gateway::web::scrape(metrics, name);
+    becomes(Some(300.0), || scrape(r#"unreturned{asset="SALT"}"#)).await;
+    assert_eq!(scrape(r#"link_frozen{peer="saltmarsh"}"#).await, Some(1.0));
+    let report = String::from_utf8(shell.run("doctor").await.stdout).unwrap();
+    assert!(report.contains("300 SALT locked there"), "{report}");
+    shell.fails("status", 1, "unhealthy").await;
+}

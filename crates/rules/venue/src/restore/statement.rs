@@ -155,6 +155,10 @@ impl Repairs {
         Ok(StatementPage { statement: Some(*statement), differences: page.copied().collect() })
     }
 
+    pub fn awaits_statement(&self, ledger: LedgerId) -> bool {
+        self.0[ledger.index() - 1].arriving.is_some()
+    }
+
     pub(super) fn of(&mut self, ledger: LedgerId) -> &mut LinkBooks {
         &mut self.0[ledger.index() - 1]
     }

@@ -10,9 +10,9 @@ use wire::{
 };
 
 use super::comparison::{Comparison, Cut};
-use super::inbox::Addition;
 use super::statement::{Stated, StatedLien};
 use crate::Venue;
+use crate::collateral::inbox::Addition;
 use crate::scopes::Custody;
 
 impl Venue {

@@ -9,7 +9,7 @@ use wire::{
 };
 
 use super::statement::Stated;
-use super::supply::CAP_MAX;
+use crate::collateral::supply::CAP_MAX;
 use crate::math::worth_floor;
 use crate::parts::Shared;
 use crate::scopes::Custody;
@@ -339,7 +339,7 @@ impl Custody<'_> {
 
 impl Shared {
     /// The last accepted price, unless it is suspect or only a backup's.
-    pub(super) fn repair_price(&self, asset: &AssetState) -> Option<Price> {
+    pub(crate) fn repair_price(&self, asset: &AssetState) -> Option<Price> {
         let pricing = &asset.pricing;
         let is_sure =
             !pricing.is_suspect() && !self.unreported_since_restore.contains(&asset.terms.id);
