@@ -653,6 +653,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/ledgers/{ledger}/overtime": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Which of a collateral ledger's liens end later than they expire, and by how many heights */
+        get: operations["overtime"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledgers/{ledger}/read": {
         parameters: {
             query?: never;
@@ -1721,12 +1738,14 @@ export interface components {
             asset?: components["schemas"]["Asset"][];
             /** @description Whether this deployment was founded for a drill. Only then do its processes take faults. */
             drill?: boolean;
+            founding_version?: components["schemas"]["Version"] | null;
             id: components["schemas"]["DeploymentId"];
             /** @description What has been listed since the founding. It is for clients, and no part of any ledger's state. */
             later?: components["schemas"]["Names"];
             /** @description The venue first. A ledger's id is its place in this list. */
             ledger: components["schemas"]["LedgerInfo"][];
             market?: components["schemas"]["Market"][];
+            overtime?: components["schemas"]["Span"] | null;
             protocol?: components["schemas"]["Protocol"];
             venue: components["schemas"]["VenueTerms"];
         };
@@ -2568,7 +2587,8 @@ export interface components {
         Lien: {
             asset: components["schemas"]["AssetId"];
             dropped: components["schemas"]["Amount"];
-            /** @description The lien is live at heights below this. */
+            end?: components["schemas"]["Height"] | null;
+            /** @description The owner's date. Credit stops before it, and a healthy venue frees the lien by then. */
             expiry: components["schemas"]["Height"];
             id: components["schemas"]["LienId"];
             locked: components["schemas"]["Amount"];
@@ -2595,6 +2615,8 @@ export interface components {
         LienWhereabouts: {
             asset: components["schemas"]["AssetId"];
             claim?: components["schemas"]["Claim"] | null;
+            /** @description When it returns by itself. If its own ledger is silent, this is as far as the venue knows. */
+            end: components["schemas"]["Height"];
             expiry: components["schemas"]["Height"];
             id: components["schemas"]["LienId"];
             in_flight?: components["schemas"]["InFlight"] | null;
@@ -2602,6 +2624,7 @@ export interface components {
             link_fresh?: boolean | null;
             renew_within?: components["schemas"]["Span"] | null;
             time_left?: components["schemas"]["Span"] | null;
+            time_to_end?: components["schemas"]["Span"] | null;
         };
         /** @description What a ledger knows of link keys, over all its links. */
         LinkKeys: {
@@ -2700,7 +2723,7 @@ export interface components {
             credit: components["schemas"]["Usd"];
             /**
              * @description Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
-             *     in breach when this is below `maintenance`.
+             *     in breach when this is below `maintenance`, counting those whose liens are only in overtime.
              */
             equity: components["schemas"]["Usd"];
             /** @description What is left for new risk. */
@@ -2869,6 +2892,10 @@ export interface components {
             lien: components["schemas"]["LienId"];
             /** @enum {string} */
             type: "move_answered";
+        } | {
+            overtime: components["schemas"]["Overtime"];
+            /** @enum {string} */
+            type: "overtime";
         };
         /** @description Markets and assets in the order of their ids, without their terms. */
         Names: {
@@ -3117,6 +3144,16 @@ export interface components {
             command: components["schemas"]["CommandId"];
             /** @description The identities that you can check, from your deployment file. One of them signs, if any still serves. */
             replicas: components["schemas"]["Key"][];
+        };
+        /** @description Which of a collateral ledger's liens have overtime, and how much. The default gives none. */
+        Overtime: {
+            /** @description The least expiry that has it. Every lien from before version 6 of the rules expires earlier. */
+            from: components["schemas"]["Height"];
+            /**
+             * Format: u-int64
+             * @description How many heights after its expiry such a lien ends.
+             */
+            heights: number;
         };
         OwnedClaim: {
             account: components["schemas"]["Key"];
@@ -3546,8 +3583,15 @@ export interface components {
             /** @enum {string} */
             type: "repair_prices";
         } | {
+            ledger: components["schemas"]["LedgerId"];
+            /** @enum {string} */
+            type: "overtime";
+        } | {
             /** @enum {string} */
             type: "reopening";
+        } | {
+            /** @enum {string} */
+            type: "unreturned";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -3672,7 +3716,7 @@ export interface components {
                 credit: components["schemas"]["Usd"];
                 /**
                  * @description Credit + balance, less unconfirmed seizures on liens that may have expired. The account is
-                 *     in breach when this is below `maintenance`.
+                 *     in breach when this is below `maintenance`, counting those whose liens are only in overtime.
                  */
                 equity: components["schemas"]["Usd"];
                 /** @description What is left for new risk. */
@@ -3689,6 +3733,20 @@ export interface components {
                 items: components["schemas"]["OpenOrder"][];
                 /** Format: u-int64 */
                 next?: number | null;
+            };
+        };
+        /** @description A value, and the block that it was read at. */
+        Read_Overtime: {
+            at: components["schemas"]["BlockInfo"];
+            /** @description Which of a collateral ledger's liens have overtime, and how much. The default gives none. */
+            value: {
+                /** @description The least expiry that has it. Every lien from before version 6 of the rules expires earlier. */
+                from: components["schemas"]["Height"];
+                /**
+                 * Format: u-int64
+                 * @description How many heights after its expiry such a lien ends.
+                 */
+                heights: number;
             };
         };
         /** @description A value, and the block that it was read at. */
@@ -4543,6 +4601,15 @@ export interface components {
             /** @enum {string} */
             type: "take_profit";
         };
+        /**
+         * @description Units that the venue no longer claims, and that stay locked on `ledger` because its link is frozen.
+         *     They count until the link is repaired, or until their liens must have ended.
+         */
+        Unreturned: {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            ledger: components["schemas"]["LedgerId"];
+        };
         /** @description What a keeper can do. Each is the owner's [`Action`] of the same name. */
         Upkeep: {
             amount: components["schemas"]["Amount"];
@@ -4738,8 +4805,16 @@ export interface components {
             value: components["schemas"]["AssetPrice"][];
         } | {
             /** @enum {string} */
+            type: "overtime";
+            value: components["schemas"]["Overtime"];
+        } | {
+            /** @enum {string} */
             type: "reopening";
             value: components["schemas"]["Reopening"] | null;
+        } | {
+            /** @enum {string} */
+            type: "unreturned";
+            value: components["schemas"]["Unreturned"][];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4915,6 +4990,7 @@ export type OrderReport = components['schemas']['OrderReport'];
 export type OrderSecret = components['schemas']['OrderSecret'];
 export type OrderStatus = components['schemas']['OrderStatus'];
 export type OutcomeWanted = components['schemas']['OutcomeWanted'];
+export type Overtime = components['schemas']['Overtime'];
 export type OwnedClaim = components['schemas']['OwnedClaim'];
 export type PageCandle = components['schemas']['Page_Candle'];
 export type PageEntry = components['schemas']['Page_Entry'];
@@ -4956,6 +5032,7 @@ export type ReadLienPage = components['schemas']['Read_LienPage'];
 export type ReadListings = components['schemas']['Read_Listings'];
 export type ReadMargin = components['schemas']['Read_Margin'];
 export type ReadOrderPage = components['schemas']['Read_OrderPage'];
+export type ReadOvertime = components['schemas']['Read_Overtime'];
 export type ReadPreview = components['schemas']['Read_Preview'];
 export type ReadRisk = components['schemas']['Read_Risk'];
 export type ReadStatementPage = components['schemas']['Read_StatementPage'];
@@ -5022,6 +5099,7 @@ export type TradeId = components['schemas']['TradeId'];
 export type TransferKind = components['schemas']['TransferKind'];
 export type TreeHead = components['schemas']['TreeHead'];
 export type Trigger = components['schemas']['Trigger'];
+export type Unreturned = components['schemas']['Unreturned'];
 export type Upkeep = components['schemas']['Upkeep'];
 export type Usd = components['schemas']['Usd'];
 export type VenueTerms = components['schemas']['VenueTerms'];
@@ -7995,6 +8073,86 @@ export interface operations {
             };
             /** @description The body is too large */
             413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    overtime: {
+        parameters: {
+            query?: {
+                /** @description `linearizable` unless given. */
+                consistency?: "linearizable" | "committed";
+            };
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Which of a collateral ledger's liens end later than they expire, and by how many heights */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Read_Overtime"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
                 headers: {
                     [name: string]: unknown;
                 };

@@ -95,7 +95,7 @@ impl Custody<'_> {
 }
 
 impl Changing<'_> {
-    pub(crate) fn lock(
+    pub(super) fn lock(
         &mut self,
         context: &mut Context,
         treasury: &mut impl Bookkeeping,
