@@ -3589,6 +3589,9 @@ export interface components {
         } | {
             /** @enum {string} */
             type: "reopening";
+        } | {
+            /** @enum {string} */
+            type: "unreturned";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -4598,6 +4601,15 @@ export interface components {
             /** @enum {string} */
             type: "take_profit";
         };
+        /**
+         * @description Units that the venue no longer claims, and that stay locked on `ledger` because its link is frozen.
+         *     They count until the link is repaired, or until their liens must have ended.
+         */
+        Unreturned: {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            ledger: components["schemas"]["LedgerId"];
+        };
         /** @description What a keeper can do. Each is the owner's [`Action`] of the same name. */
         Upkeep: {
             amount: components["schemas"]["Amount"];
@@ -4799,6 +4811,10 @@ export interface components {
             /** @enum {string} */
             type: "reopening";
             value: components["schemas"]["Reopening"] | null;
+        } | {
+            /** @enum {string} */
+            type: "unreturned";
+            value: components["schemas"]["Unreturned"][];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -5083,6 +5099,7 @@ export type TradeId = components['schemas']['TradeId'];
 export type TransferKind = components['schemas']['TransferKind'];
 export type TreeHead = components['schemas']['TreeHead'];
 export type Trigger = components['schemas']['Trigger'];
+export type Unreturned = components['schemas']['Unreturned'];
 export type Upkeep = components['schemas']['Upkeep'];
 export type Usd = components['schemas']['Usd'];
 export type VenueTerms = components['schemas']['VenueTerms'];
