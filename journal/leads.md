@@ -49,7 +49,7 @@ Clients and tools:
 - While the venue is down, a collateral statement counts a retired ledger as silent.
 - A reporter that goes on reporting some prices and drops others is not named as silent.
 - `lock` and `top-up` learn from the feed how much the venue sent back, and the keeper then rests that asset for 10 minutes. A gateway can fake that.
-- `Version::changes_reports` and the client's marked reports only served the activation of version 4, which no leader does now.
+- The clients' marked reports only served the activation of version 4, which no leader does now.
 - `--found` may set a sound folder aside during a read error.
 
 ## Checks that are looser than the rule
@@ -63,6 +63,7 @@ Clients and tools:
 - Neither the audit nor the money search checks that a release leaves later top-ups.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
+- No corpus case notices the branch of `ClosedUntilReopened` in `forgotten_ledgers` when it alone is forced.
 
 ## From the check of sub-accounts and order options
 
