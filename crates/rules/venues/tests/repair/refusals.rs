@@ -35,6 +35,25 @@ fn assert_stays_refused(transfer: Action) {
     world.at_home(ANN, transfer).unwrap();
 }
 
+/// An open limit: `journal/breaking-signed-answers-and-reopening.md`.
+#[test]
+#[should_panic(expected = "the refused transfer ran")]
+fn a_transfer_that_lost_blocks_refused_never_runs_although_their_clock_was_ahead() {
+    let (mut world, mut lost) = (World::new(), World::new());
+    lost.lock(ANN, 9_000, DAY).unwrap();
+    lost.pass(Span::seconds(120));
+    let transfer = Action::Transfer { asset: SALT, to: public(BOB), amount: salt(2_000) };
+    let refused = lasting(lost.home.sign(&secret(ANN), transfer), lost.home.now.stamp);
+    assert_eq!(code(lost.home.submit(refused.clone())), "funds_short");
+    world.restore_home(&world.clone());
+    world.repair_link(0);
+    for _ in 0..182 {
+        _ = world.home.operate(world.home.plan_reopening(&[]));
+        assert!(world.home.clone().submit(refused.clone()).is_err(), "the refused transfer ran");
+        world.pass(Span::seconds(1));
+    }
+}
+
 #[test]
 fn an_order_that_lost_blocks_refused_never_runs() {
     let mut world = World::new();
