@@ -477,6 +477,25 @@ async fn on_a_dark_link_a_keeper_is_revoked_and_an_exit_is_placed() {
 }
 
 #[tokio::test]
+async fn a_gateway_that_hides_keepers_does_not_make_their_revocation_pass_for_done() {
+    let hide_keepers = |response: &mut Response| {
+        if let Response::View { view: View::Holdings(it), .. } = response {
+            it.keepers.clear();
+        }
+    };
+    let remote = Remote::start(hide_keepers, |_| false).await;
+    let Kept { shell, owner, .. } = &remote.kept;
+    becomes(true, async || {
+        let output = shell.run(&remote.as_owner("keeper revoke")).await;
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("is not proven")
+    })
+    .await;
+    shell.text(&remote.as_owner("keeper revoke SALT")).await;
+    assert_eq!(owner.holdings(SALTMARSH).await.unwrap().keepers, []);
+}
+
+#[tokio::test]
 async fn a_wrong_clock_stops_no_signed_read_or_command() {
     let (rig, _) = open().await;
     rig.funded("owner", 7).await;
