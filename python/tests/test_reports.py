@@ -44,7 +44,8 @@ def test_a_timed_report_is_as_old_as_its_call(gateway):
 )
 def test_a_bad_price_stops_no_other(cluster, bad):
     reporter = cluster.client(cluster.key("reporter-0"))
-    with pytest.warns(PriceSkipped, match="BTX|ETH|market 1"):
+    # The cluster's oracle has the same key, and a later report of its own would overtake this one.
+    with cluster.reporting, pytest.warns(PriceSkipped, match="BTX|ETH|market 1"):
         reporter.report(bad | {"SALT": 1})
 
 
