@@ -32,8 +32,9 @@ pub const SALT: AssetId = AssetId(0);
 pub const BTC: MarketId = MarketId(0);
 pub const RELAY: Process = Process::Relay(0);
 pub const DAY: Span = Span::hours(24);
-/// Each urgent lane of a new rig has carried its ledger's version this often: at first, and in reply.
-pub const VERSION_MESSAGES: u64 = 2;
+/// What a new rig's collateral ledger has sent: its version, at first and in reply, and its overtime.
+/// The last two go out in the block that takes the venue's version, so [`Rig::start`] has waited for them.
+pub const VERSION_MESSAGES: u64 = 3;
 /// How long anything may take. It is only ever reached by a test that fails.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);

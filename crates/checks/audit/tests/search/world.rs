@@ -89,12 +89,12 @@ impl World {
             has_mail: true,
         };
         let venue = Solo::found(deployment, VENUE);
+        // A venue that is founded on an earlier version answers no query until its first block.
+        let newest = Deployment { founding_version: Some(Version::CURRENT), ..deployment.clone() };
+        let founded = Books::read(&Solo::found(&newest, VENUE), &[]);
         let overtime = deployment.protocol.heights_ceil(deployment.overtime());
         Self {
-            bounds: Bounds::new(
-                deployment.protocol,
-                Books { overtime, ..Books::read(&venue, &[]) },
-            ),
+            bounds: Bounds::new(deployment.protocol, Books { overtime, ..founded }),
             venue,
             homes: [1, 2].map(home),
             traders: vec![],
