@@ -111,7 +111,8 @@ async fn a_collateral_ledger_watches_the_venue_from_its_own_replicas_alone() {
             (status, &report["only"], &report["violations"]),
             (Some(0), &json!("saltmarsh"), &json!([]))
         );
-        let messages = if options.starts_with("--all") { VERSION_MESSAGES + 3 } else { 0 };
+        // These are the venue's, which names its version twice.
+        let messages = if options.starts_with("--all") { 2 + 3 } else { 0 };
         assert_eq!(report["coverage"]["messages"], messages, "{options}");
     }
     rig.shell.fails("audit --state kept", 2, "invalid").await;
