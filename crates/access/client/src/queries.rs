@@ -86,6 +86,8 @@ impl Ledger {
         repair_prices(): RepairPrices -> RepairPrices(Vec<AssetPrice>);
         /// Venue, from version 6: when each price reporter last reported.
         reporters(): Reporters -> Reporters(Vec<ListedReporter>);
+        /// Venue, from version 6: the units that frozen links keep from their owners.
+        unreturned(): Unreturned -> Unreturned(Vec<Unreturned>);
         /// Either ledger: the locks and payouts of `owner` that `peer` is not known to have applied.
         unacknowledged(peer: LedgerId, owner: Key): Unacknowledged -> Unacknowledged(Vec<Queued>);
         /// Either ledger: a page of `parent`'s sub-accounts that hold or owe anything here.
