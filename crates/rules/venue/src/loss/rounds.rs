@@ -30,6 +30,8 @@ pub(super) struct Turn {
     pub close: Option<Close>,
     /// Its initial margin, if what the close frees of that counts toward a lapse.
     pub initial: Option<Usd>,
+    /// Whether it is a liquidation that may wait for the book.
+    pub may_wait: bool,
 }
 
 impl ForAccount for Turn {
@@ -87,6 +89,7 @@ impl Exchange<'_> {
         mut turns: Vec<Turn>,
         budget: &mut Budget,
     ) {
+        turns.retain(|it| !(it.may_wait && self.stop_awaits_a_maker(it.id)));
         let mut off_book = vec![];
         while !turns.is_empty() {
             let mut takers = vec![];

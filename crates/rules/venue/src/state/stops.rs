@@ -136,6 +136,11 @@ impl Due {
         Self::at(mark, now.after(Span(RETRY_AFTER.0 - 1)))
     }
 
+    /// The same, with every fired order.
+    pub fn with_all_retries(mark: Price) -> Self {
+        Self::at(mark, Stamp(u64::MAX))
+    }
+
     /// Whether the mark has reached the trigger of an order on `side`.
     pub fn reaches(&self, side: Side, trigger: Trigger) -> bool {
         let (wait, rank) = trigger_rank(side, trigger);

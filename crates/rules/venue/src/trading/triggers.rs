@@ -16,7 +16,7 @@ use super::matching::{Taken, change_for};
 use super::options::Sequel;
 use super::own_orders::OwnOrders;
 use crate::budget::Budget;
-use crate::math::{clamp_unsigned, share_floor};
+use crate::math::{clamp_unsigned, magnitude, share_floor};
 use crate::parts::Shared;
 use crate::scopes::Exchange;
 use crate::state::account::AccountId;
@@ -28,9 +28,12 @@ use crate::{MAKERS_ASSURED, MAKERS_MAX};
 
 /// A turn moves an order between several indexes, apart from the makers that it meets.
 const TURN_STEPS: usize = 2;
-/// An account has this many orders tried out of turn, or one in each market, so that many cannot put
-/// off its liquidation.
-const OUT_OF_TURN_MAX: u32 = 64;
+/// The accounts that wait to be closed share this many tries in vain, so that stops which cannot fill
+/// do not hold up the queue. One try costs about as much as a close.
+const VAIN_TRIES_SHARED: u64 = 256;
+/// The least and the most that one of them gets. It also gets one in each market.
+const VAIN_TRIES_MIN: u64 = 2;
+const VAIN_TRIES_MAX: u64 = 64;
 
 impl Books {
     pub(crate) fn has_triggers_due(&self, shared: &Shared) -> bool {
@@ -74,15 +77,19 @@ impl Exchange<'_> {
     pub(crate) fn markets_with_due_orders(&self, id: AccountId) -> BTreeSet<MarketId> {
         let account = &self.traders.accounts[id];
         let is_due = |market: &MarketId| {
-            self.shared.listings[*market].is_open()
+            let listed = &self.shared.listings[*market];
+            listed.is_open()
                 && account.net(*market).size != Size::ZERO
-                && self.has_untried_order(id, *market)
+                && self.has_due_order(
+                    id,
+                    *market,
+                    Due::with_retries(listed.mark(), self.shared.now),
+                )
         };
         account.quotes().filter(|it| it.open > 0).map(|it| it.market).filter(is_due).collect()
     }
 
-    fn has_untried_order(&self, id: AccountId, market: MarketId) -> bool {
-        let due = Due::with_retries(self.shared.listings[market].mark(), self.shared.now);
+    fn has_due_order(&self, id: AccountId, market: MarketId, due: Due) -> bool {
         let (stops, position) = (&self.books[market].stops, self.traders.accounts[id].net(market));
         // A stop that was ahead of its entry stays parked until its next turn.
         stops.due_order(id, due, |_| true).is_some()
@@ -91,25 +98,36 @@ impl Exchange<'_> {
 
     /// Tries an account's due orders out of turn, with its `markets` taking turns. There may be no later
     /// try, so together they may meet as many makers as any order, however little is left of `budget`.
+    /// So many other accounts are `waiting` to be closed.
     pub(crate) fn fire_triggers_of(
         &mut self,
         context: &mut Context,
         id: AccountId,
         markets: BTreeSet<MarketId>,
+        waiting: u64,
         budget: &mut Budget,
     ) {
         self.follow_up(context);
-        let mut markets = VecDeque::from_iter(markets);
-        let mut tries = Budget::new(OUT_OF_TURN_MAX.max(markets.len() as u32));
+        let mut markets = VecDeque::from_iter(markets.into_iter().map(|it| (it, false)));
+        let share = (VAIN_TRIES_SHARED / (waiting + 1)).clamp(VAIN_TRIES_MIN, VAIN_TRIES_MAX);
+        let mut tries = Budget::new((share as u32).max(markets.len() as u32));
         let mut own = Budget::new(MAKERS_MAX);
-        while let Some(market) = markets.pop_front() {
-            if self.has_untried_order(id, market) && tries.step() {
-                let due = Due::with_retries(self.shared.listings[market].mark(), self.shared.now);
+        while let Some((market, has_reduced)) = markets.pop_front() {
+            // A try that reduces the position earns another, even for an order whose retry is far off.
+            let (mark, is_earned) =
+                (self.shared.listings[market].mark(), has_reduced && !own.is_spent());
+            let due = match is_earned {
+                true => Due::with_all_retries(mark),
+                false => Due::with_retries(mark, self.shared.now),
+            };
+            if self.has_due_order(id, market, due) && (is_earned || tries.step()) {
+                let before = self.traders.accounts[id].net(market).size;
                 self.books[market].stops.enqueue(id);
                 self.in_market(context, market, |matcher| matcher.serve(id, due, &mut own));
                 self.follow_up(context);
                 self.books.note_stops(market);
-                markets.push_back(market);
+                let after = self.traders.accounts[id].net(market).size;
+                markets.push_back((market, magnitude(after) < magnitude(before)));
             }
         }
         budget.spend(own.spent() as usize);

@@ -153,3 +153,65 @@ fn strangers_among_a_familys_orders_keep_their_priority() {
         assert_eq!(is_closed(&desk), expected.len() == 10);
     }
 }
+
+#[test]
+fn a_stop_meets_the_best_strangers_bid_through_amendments_void_orders_and_restarts() {
+    let mut fills = 0;
+    for seed in 0..8 {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut desk = usual_at_high_leverage();
+        desk.shadow = None;
+        desk.join(&['P', 'S', 'T', 'U'].map(|name| (name, USD, "1000000")));
+        desk.queue_lock(sub(1), USD, n("100000"), DAY);
+        desk.place('U', limit(Sell, "500", "100")).unwrap();
+        let approval = Action::ApproveAgent { agent: agent(), life: Some(DAY) };
+        for action in [approval, place(limit(Buy, "500", "100"))] {
+            desk.run('P', action.on_behalf_of(sub(1))).unwrap();
+        }
+        desk.allowance = 1;
+        // The strangers' bids, in order of arrival.
+        let mut bids: Vec<(char, OrderId, Price)> = vec![];
+        for _ in 0..300 {
+            let price = Price::whole(random.random_range(96..100));
+            let bid = NewOrder::new(BTC, Buy, n("1"), OrderKind::Limit { price });
+            let stranger = ['S', 'T'][random.random_range(0..2)];
+            match random.random_range(0..12) {
+                0..2 => _ = desk.run('P', trade([Instruction::Place { order: bid }; 30])).unwrap(),
+                2..6 => bids.push((stranger, desk.place(stranger, bid).unwrap().0, price)),
+                6 | 7 if !bids.is_empty() => {
+                    let place = random.random_range(0..bids.len());
+                    let (owner, id, old) = bids[place];
+                    let order = OrderRef::Id(id);
+                    desk.instruct(owner, Instruction::Amend { order, price, size: n("1") })
+                        .unwrap();
+                    if price != old {
+                        bids.remove(place);
+                        bids.push((owner, id, price));
+                    }
+                }
+                8 => {
+                    let owner = ['P', stranger][random.random_range(0..2)];
+                    desk.instruct(owner, Instruction::CancelAll { market: None }).unwrap();
+                    bids.retain(|it| it.0 != owner);
+                }
+                9 => desk.venue = reload(&desk.venue),
+                _ if !bids.is_empty() => {
+                    let best = (0..bids.len()).rev().max_by_key(|it| bids[*it].2).unwrap();
+                    let (owner, id, _) = bids.remove(best);
+                    let order = stop("100", reducing(market_order(Sell, "1")));
+                    desk.run_as(agent(), place(order).on_behalf_of(sub(1))).unwrap();
+                    for _ in 0..100 {
+                        if desk.trades().is_empty() {
+                            desk.tick();
+                        }
+                    }
+                    let is_its = |event: &Event| matches!(event, Event::Fill { account, fill, .. } if (*account, fill.order) == (key(owner), Some(id)));
+                    assert!(desk.events.iter().any(is_its), "seed {seed}: {id} was passed over");
+                    fills += 1;
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(fills > 200);
+}

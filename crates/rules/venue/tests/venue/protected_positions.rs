@@ -182,3 +182,90 @@ fn an_account_with_nothing_left_keeps_no_stops() {
     assert_eq!((desk.position('A'), desk.risk().open_orders), (n("0"), 0));
     assert!(!desk.venue.has_work());
 }
+
+#[test]
+fn a_hopeless_stop_and_a_stale_link_that_no_bid_rests_on_put_off_no_liquidation() {
+    let mut desk = long();
+    let kind = OrderKind::ImmediateOrCancel { price: n("99") };
+    desk.place('A', NewOrder { kind, ..sell_stop("99", "1") }).unwrap();
+    desk.place('B', limit(Buy, "1000", "96")).unwrap();
+    desk.set_link(FERRO, false);
+    desk.report_marks(&["98"]);
+    desk.report_marks(&["97"]);
+    assert_eq!(desk.trades(), [(Liquidation, n("1000"), n("96"))]);
+}
+
+/// `A`'s position has 200 stops at 99, as it would after as many entries with brackets.
+fn long_with_many_stops() -> Desk {
+    let mut desk = long();
+    let stops = trade([Instruction::Place { order: sell_stop("99", "5") }; 100]);
+    (0..2).for_each(|_| _ = desk.run('A', stops.clone()).unwrap());
+    desk
+}
+
+#[test]
+fn all_of_many_stops_fill_before_a_liquidation() {
+    let mut desk = long_with_many_stops();
+    desk.place('B', limit(Buy, "1000", "95")).unwrap();
+    desk.report_marks(&["96"]);
+    assert_eq!(desk.trades(), [(Order, n("5"), n("95")); 200]);
+}
+
+#[test]
+fn all_of_many_stops_that_found_no_bid_fill_before_a_liquidation() {
+    let mut desk = long_with_many_stops();
+    desk.report_marks(&["98"]);
+    desk.finish_work();
+    desk.block_after(Span::millis(50), vec![(key('B'), place(limit(Buy, "1000", "95")))]);
+    desk.marks[0] = n("96");
+    desk.block_after(Span::millis(50), vec![]);
+    assert_eq!(desk.trades(), [(Order, n("5"), n("95")); 200]);
+}
+
+/// Returns the most steps in a block, and how many blocks it takes to close 2,000 accounts that each have
+/// so many `stops` at this limit.
+fn crash(stops: usize, price: &str) -> (u32, usize) {
+    let mut desk = usual_at_high_leverage().with_crowd(2_000, "52");
+    let kind = OrderKind::ImmediateOrCancel { price: n(price) };
+    let order = NewOrder { kind, ..sell_stop("99", "10") };
+    let action = trade(vec![Instruction::Place { order }; stops]);
+    let crowd = ('\u{10000}'..).take(if stops > 0 { 2_000 } else { 0 });
+    desk.block_after(PACE, crowd.map(|it| (key(it), action.clone())).collect());
+    assert_eq!(desk.risk().open_orders as usize, 2_000 * stops);
+    desk.place('R', limit(Buy, "20000", "96")).unwrap();
+    desk.report_marks(&["97"]);
+    let (mut most, mut blocks) = (desk.work.background, 1);
+    while desk.position('R') != Size::ZERO && blocks < 5_000 {
+        desk.block_after(Span::millis(1), vec![]);
+        (most, blocks) = (most.max(desk.work.background), blocks + 1);
+    }
+    (most, blocks)
+}
+
+#[test]
+fn stops_that_cannot_fill_do_not_hold_up_a_crashs_liquidations() {
+    let (_, plain) = crash(0, "95");
+    for (stops, price) in [(1, "95"), (1, "99"), (64, "99")] {
+        let (steps, blocks) = crash(stops, price);
+        println!("{stops} at {price}: {blocks} blocks for {plain}, of up to {steps} steps");
+        assert!(steps < 1_200 && blocks <= 6 * plain);
+    }
+}
+
+#[test]
+#[should_panic = "the stop lost to a liquidation"]
+fn a_stop_with_the_default_slippage_beats_a_liquidation_in_a_wide_band() {
+    let mut desk = usual_with(2, |deployment| {
+        let market = &mut deployment.markets[0];
+        (market.band, market.maintenance_margin) = (n("0.1"), n("0.1"));
+        market.initial_margin = n("0.2");
+    })
+    .with_long(USD, "2100", "100", DAY);
+    desk.place('A', sell_stop("89", "100")).unwrap();
+    desk.mark("94");
+    desk.mark("90");
+    desk.place('B', limit(Buy, "100", "83")).unwrap();
+    desk.report_marks(&["87.5"]);
+    let [(kind, ..)] = desk.trades()[..] else { panic!("nothing was closed") };
+    assert!(kind == Order, "the stop lost to a liquidation");
+}
