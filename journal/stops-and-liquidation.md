@@ -20,6 +20,8 @@ Details that each needed a rule:
 - A spared stop may rest on the book, where another account's forced close could fill it after its owner's close was planned. Such an account is closed alone.
 - Deposits were not enforced in a breach, since liquidation removed all orders. They now are, once only stops are left.
 
+[Independent testing](breaking-overtime-and-stops.md) changed the bound on tries and narrowed the wait.
+
 Sweeps stay first: a bankrupt account's stop would sell at a price that it cannot pay for. The fund earns fewer liquidation fees.
 
 ## Default slippage

@@ -6,6 +6,7 @@ mod fired_switches;
 mod group_endings;
 mod mixed;
 mod revoked_agents;
+mod traffic;
 
 use tidewater_venue::{ACCOUNT_ORDERS_MAX, AGENTS_MAX};
 use wire::Side::{Buy, Sell};

@@ -140,3 +140,22 @@ fn a_repair_that_takes_hours_frees_no_debtor() {
     world.repair(0);
     assert_ann_pays_her_debt_and_no_more(&mut world);
 }
+
+#[test]
+fn a_lien_that_version_5_wrote_off_is_not_renewed_with_no_claim_on_it() {
+    let mut world = founded(Version::V5);
+    world.home.version = Version::V6;
+    world.relay();
+    let lien = world.lock(ANN, 9_000, Span::hours(25)).unwrap();
+    world.relay();
+    world.venue.wait(Span::hours(26));
+    world.home.wait(Span::hours(26));
+    world.run_for(Span::seconds(1));
+    world.run_for(HOUR);
+    assert_eq!((world.locked(ANN), world.claimed(ANN)), (salt(9_000), salt(0)));
+    world.venue.version = Version::V6;
+    world.relay();
+    assert!(world.at_home(ANN, Action::Extend { lien, life: Span::hours(100) }).is_err());
+    world.run_for(DAY);
+    assert_eq!(world.free(ANN), salt(15_000));
+}

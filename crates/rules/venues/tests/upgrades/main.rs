@@ -9,6 +9,12 @@ mod conversion;
 #[path = "../../../venue/tests/venue/desk.rs"]
 mod desk;
 mod founding;
+mod mixed;
 mod orders;
 #[path = "../../../venue/tests/venue/shadow.rs"]
 mod shadow;
+#[path = "../../../venue/tests/venue/orders/traffic.rs"]
+mod traffic;
+#[allow(dead_code)]
+#[path = "../../../venue/tests/venue/usual.rs"]
+mod usual;
