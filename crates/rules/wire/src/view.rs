@@ -74,6 +74,8 @@ pub enum Query {
     Reopening,
     /// Venue, from version 6: when each price reporter last reported.
     Reporters,
+    /// Venue, from version 6: the units that frozen links keep from their owners.
+    Unreturned,
 }
 
 /// The answer to a [`Query`].
@@ -115,6 +117,7 @@ pub enum View {
     Overtime(Overtime),
     Reopening(Option<Reopening>),
     Reporters(Vec<ListedReporter>),
+    Unreturned(Vec<Unreturned>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use crate::usual::*;
 
 fn lock_unreported(desk: &mut Desk) {
     desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
+    desk.wait(Span::seconds(11));
     desk.lock('A', ETH, "500");
 }
 
@@ -32,20 +32,14 @@ fn a_liquidations_fee_and_loss_together_stay_within_what_is_sure() {
 }
 
 #[test]
-fn a_lapsed_lien_goes_home_only_once_a_report_vouches_for_what_replaced_it() {
-    for is_reported in [true, false] {
-        let mut desk = usual().with_long(USD, "11000", "1000", minutes(46));
-        let sound = desk.account('A').claims[0].lien;
-        desk.wait(Span::seconds(16 * 60 - 5));
-        lock_unreported(&mut desk);
-        desk.wait(Span::seconds(4));
-        assert_eq!((desk.dropped(sound), seized(&desk)), (n("0"), vec![]));
-        desk.dead_feeds = !is_reported;
-        desk.pass(Span::seconds(30));
-        let kept = if is_reported { "0" } else { "10000" };
-        assert_eq!((desk.position('A'), desk.margin('A').cash), (n("1000"), n(kept)));
-        assert_eq!(desk.dropped(sound) + n(kept), n("11000"));
-    }
+fn a_lock_on_a_dead_feed_frees_no_lapsed_lien_of_its_margin() {
+    let mut desk = usual().with_long(USD, "11000", "1000", minutes(46));
+    let sound = desk.account('A').claims[0].lien;
+    desk.wait(Span::seconds(16 * 60 - 13));
+    lock_unreported(&mut desk);
+    desk.pass(Span::seconds(34));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("1000"), n("10000")));
+    assert_eq!(desk.dropped(sound), n("1000"));
 }
 
 #[test]
@@ -68,7 +62,7 @@ fn nor_for_a_forced_one() {
     let mut desk = usual().with_long(USD, "10300", "1000", DAY);
     desk.place('B', limit(Buy, "1000", "88")).unwrap();
     desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
+    desk.wait(Span::seconds(11));
     desk.lock('A', ETH, "1");
     desk.report_marks(&["90"]);
     assert_eq!((desk.position('A'), desk.margin('B').balance), (n("0"), n("10000")));
