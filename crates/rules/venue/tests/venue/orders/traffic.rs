@@ -27,7 +27,7 @@ impl Traffic {
         desk.fund_pool(USD, "10000");
         desk.join(&RICH.map(|name| (name, USD, "10000")));
         let agents = [0, 1, 2].map(|it| SecretKey::from_phrase(&format!("agent {it}")).public());
-        Self { desk, random: ChaCha8Rng::seed_from_u64(seed), agents: agents }
+        Self { desk, random: ChaCha8Rng::seed_from_u64(seed), agents }
     }
 
     fn below(&mut self, end: u64) -> u64 {
