@@ -140,6 +140,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A review of the tests and promises that version 5 changed](review-of-version-5.md)
 - [A second review of the tests and promises that version 5 changed](second-review-of-version-5.md)
 - [A third review, with the limits that stay](third-review-of-version-5.md)
+- [A review of the tests and promises that version 6 changed](review-of-version-6.md)
 - [Can a command stop a ledger?](extreme-values.md)
 - [Rolling in a version of the rules](rolling-upgrades.md)
 - [Converting the venue while it trades](converting-while-trading.md)
@@ -163,6 +164,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Checking every promise of 0.3.0](checking-every-promise.md)
 - [Trying to break revocations, moves and early credits](breaking-the-last-protocols.md)
 - [Trying to break signed answers and reopening](breaking-signed-answers-and-reopening.md)
+- [Trying to break overtime and stops](breaking-overtime-and-stops.md)
 - [Seeds, fuzzing, old scripts, a soak and packages for 0.3.0](checks-of-0.3.0.md)
 - [Three jobs, from the docs alone](three-jobs.md)
 - [First tasks in 0.3.0, from the docs alone](first-tasks-in-0.3.0.md)

@@ -22,6 +22,7 @@ Money:
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
 - A bid that is cancelled and placed again in each block's first round counts for funding, although only the takers after it could meet it. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
+- An agent's direct close may be refused behind 1,000 of a relative's orders.
 
 Replicas:
 
@@ -46,6 +47,7 @@ Clients and tools:
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
 - `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
+- `test_ccxt_trades_and_reports_a_symbol_by_its_present_id` failed once at a load of 290, and its traceback was lost.
 - While the venue is down, a collateral statement counts a retired ledger as silent.
 - A reporter that goes on reporting some prices and drops others is not named as silent.
 - `lock` and `top-up` learn from the feed how much the venue sent back, and the keeper then rests that asset for 10 minutes. A gateway can fake that.
@@ -64,6 +66,7 @@ Clients and tools:
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
 - No corpus case notices the branch of `ClosedUntilReopened` in `forgotten_ledgers` when it alone is forced.
+- The audit does not check that a fired order cancels those of its own orders that it may.
 
 ## From the check of sub-accounts and order options
 
