@@ -143,6 +143,7 @@ MESSAGES = {
         lien=lien, owner=key, amount=optional(amount), deadline=u64, seize_max=optional(usd)
     ),
     "move_answered": record(lien=lien, deadline=u64, granted=boolean),
+    "overtime": record(overtime=record(**{"from": u64}, heights=u64)),
 }
 
 CHECKPOINT = record(

@@ -57,6 +57,7 @@ fn messages() -> Vec<Message> {
         Message::SeizuresExecuted { seizures: vec![seizure, SeizureId(9)] },
         Message::MoveRequested { lien, owner, amount: Some(amount), deadline: height, seize_max },
         Message::MoveAnswered { lien, deadline: height, granted: true },
+        Message::Overtime { overtime: Overtime { from: height, heights: 864_000 } },
     ]
 }
 
