@@ -1,0 +1,55 @@
+# Serving the crash again
+
+At `a54a5ae5`, `cascade` failed on one machine, and the venue [kept shedding after the crash](bugs/venue-keeps-shedding-after-an-overload.md).
+These runs compare it with `0b83345f`, which has that fix, version 6 of the rules and signed answers.
+
+**The venue now recovers from an overload. Both commits failed `cascade` three times of three, on a host that was not quiet.**
+
+## Method
+
+Release builds ran alternately on a separate 32-thread virtual machine, at full size, with default settings and no warm-up.
+It had an AMD EPYC (Zen 3, without AVX-512 IFMA) and ext4. Other tenants took 11 to 21% of its processor time, by the `steal` column of `/proc/stat`.
+Loading took 18 to 27 s, against 10 to 13 on [a quiet host](quiet-host.md).
+
+```sh
+target/release/tidewater drill drills/cascade.toml --json --data cluster | scripts/drill-figures
+```
+
+## `cascade`
+
+Each cell has the three runs in order. The scenario requires 99% served, seizures within 4 s, proofs within 2 s and 30,000 accounts liquidated.
+
+| | `a54a5ae5` | `0b83345f` |
+| --- | --- | --- |
+| Passed | **No; no; no** | **No; no; no** |
+| Missed | `served_min` and `traffic` in all | `served_min` in all, `traffic` in the first and third |
+| Stolen time, % | 10.7; 13.1; 20.9 | 15.8; 11.7; 17.2 |
+| Orders served, % | 67.6; 61.2; 54.2 | 68.7; 90.5; 53.7 |
+| Traffic accepted, % | 69.0; 62.8; 56.4 | 69.7; 90.2; 55.2 |
+| Lock to margin, median, ms | 65; 61; 108 | 92; 27; 117 |
+| Lock to margin, p99, ms | 281; 237; 301 | 358; 201; 485 |
+| `order_p99`, ms | 4,080; 2,458; 3,424 | 3,785; 1,720; 9,830 |
+| `cancel_p99`, ms | 2,769; 2,687; 2,851 | 3,080; 1,278; 1,720 |
+| `proof_p99`, ms | 123; 100; 135 | 208; 87; 186 |
+| `seizure_max`, ms | 1,262; 1,196; 1,352 | 1,565; 995; 1,147 |
+| Accounts liquidated | 61,368; 61,369; 61,346 | 61,294; 61,348; 61,297 |
+| Of the 20,000 meant to breach | All, in each | All, in each |
+| The audit | Clean in each | Clean in each |
+| Cores of replicas and relays | 14.7; 14.0; 12.5 | 13.9; 15.0; 13.0 |
+| Peak memory of a process, MB | 1,849; 1,619; 1,981 | 1,800; 1,830; 1,955 |
+| Loading, s | 24.4; 26.8; 17.7 | 24.2; 23.6; 19.0 |
+| Orders served in each of the last 7 s, of 40,000 | 30 to 40; 17 to 51; 16 to 44 thousand | 39 to 40 thousand in each |
+
+For each commit, the share served falls as stolen time rises. That points to the host, but three runs do not prove it.
+One difference is unexplained. From 13 to 18 s, just after the traffic doubles, `0b83345f` served 27,000 to 47,000 orders a second in every run.
+`a54a5ae5` did about as badly in one run, and served 42,000 to 83,000 in the other two.
+
+## Recovery
+
+After each run, a smaller drill sent 20,000 orders a second, and capped the venue's replicas at 60 Mbit/s for 6 s.
+
+| | `a54a5ae5` | `0b83345f` |
+| --- | --- | --- |
+| Orders served from 5 to 15 s after the cap ended, % | 60; 53; 55 | 100; 100; 100 |
+
+`0b83345f` was back at the full rate in the first second after the cap.
