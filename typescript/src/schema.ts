@@ -2706,6 +2706,12 @@ export interface components {
             open_interest: components["schemas"]["Size"];
             status: components["schemas"]["MarketStatus"];
         };
+        ListedReporter: {
+            key: components["schemas"]["Key"];
+            reported_at?: components["schemas"]["Stamp"] | null;
+            /** @description Whether it has no report that is recent enough to count. */
+            silent: boolean;
+        };
         Listings: {
             assets: components["schemas"]["ListedAsset"][];
             fee_tiers: components["schemas"]["FeeTier"][];
@@ -3589,6 +3595,9 @@ export interface components {
         } | {
             /** @enum {string} */
             type: "reopening";
+        } | {
+            /** @enum {string} */
+            type: "reporters";
         } | {
             /** @enum {string} */
             type: "unreturned";
@@ -4813,6 +4822,10 @@ export interface components {
             value: components["schemas"]["Reopening"] | null;
         } | {
             /** @enum {string} */
+            type: "reporters";
+            value: components["schemas"]["ListedReporter"][];
+        } | {
+            /** @enum {string} */
             type: "unreturned";
             value: components["schemas"]["Unreturned"][];
         };
@@ -4962,6 +4975,7 @@ export type LinkSurvey = components['schemas']['LinkSurvey'];
 export type LinkView = components['schemas']['LinkView'];
 export type ListedAsset = components['schemas']['ListedAsset'];
 export type ListedMarket = components['schemas']['ListedMarket'];
+export type ListedReporter = components['schemas']['ListedReporter'];
 export type Listings = components['schemas']['Listings'];
 export type Margin = components['schemas']['Margin'];
 export type Market = components['schemas']['Market'];

@@ -114,9 +114,20 @@ impl Archive {
         problem.into().given_absent(&absent.unwrap_or_default())
     }
 
-    /// The same way in, for reads that must agree on which segments are absent.
-    pub fn pinned(self) -> Self {
-        Self { history: self.history.as_ref().map(History::pinned), ..self }
+    /// Makes an answer from reads that agree on which segments are absent. One may have been dropped
+    /// by hand since the folder was last scanned, so if a read misses one, it scans and starts again.
+    pub async fn answer_pinned<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        answer: impl Fn(Self) -> F,
+    ) -> Result<T, Problem> {
+        let pinned =
+            || Self { history: self.history.as_ref().map(History::pinned), ..self.clone() };
+        match answer(pinned()).await {
+            Err(problem) if problem.is_segment_absent() => {}
+            answered => return answered,
+        }
+        self.read(History::rescan).await?;
+        answer(pinned()).await
     }
 }
 

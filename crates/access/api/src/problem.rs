@@ -95,6 +95,10 @@ impl Problem {
         self
     }
 
+    pub(crate) fn is_segment_absent(&self) -> bool {
+        matches!(*self.error, Cause::Fault { code: Fault::SegmentAbsent, .. })
+    }
+
     pub fn malformed(cause: impl ToString) -> Self {
         malformed(cause).into()
     }

@@ -88,13 +88,22 @@ async fn statement(
     Params(period): Params<Period>,
     ending: Ending,
 ) -> Result<impl IntoResponse, Problem> {
-    let (archive, period) = (archive.pinned(), period.check()?);
+    let period = period.check()?;
+    archive.answer_pinned(move |archive| answer_cash(archive, account, period, ending)).await
+}
+
+async fn answer_cash(
+    archive: Archive,
+    account: Key,
+    period: Period,
+    ending: Ending,
+) -> Result<Response, Problem> {
     let closing = timeout(VENUE_WAIT, closing(&archive, account)).await.ok().transpose()?;
     let headers =
         headers(&archive, period, &[(LedgerId::VENUE, closing.as_ref().map(|it| it.at))], false)
             .await?;
     let statement = archive.read(move |it| it.statement(account, period, closing)).await?;
-    Ok((headers, body(archive, statement, ending).await?))
+    Ok((headers, body(archive, statement, ending).await?).into_response())
 }
 
 /// An owner's statement of the collateral ledgers, which adds up to what is free and locked
@@ -116,7 +125,16 @@ async fn collateral_statement(
     Params(period): Params<Period>,
     ending: Ending,
 ) -> Result<impl IntoResponse, Problem> {
-    let (archive, period) = (archive.pinned(), period.check()?);
+    let period = period.check()?;
+    archive.answer_pinned(move |archive| answer_collateral(archive, owner, period, ending)).await
+}
+
+async fn answer_collateral(
+    archive: Archive,
+    owner: Key,
+    period: Period,
+    ending: Ending,
+) -> Result<Response, Problem> {
     let homes = Vec::from_iter(archive.gateway.deployment().ledger_ids().skip(1));
     let closings = join_all(homes.iter().map(|home| holdings(&archive, *home, owner)));
     let (closings, may_lack_a_ledger) = tokio::join!(closings, archive.gateway.may_lack_a_ledger());
@@ -130,7 +148,7 @@ async fn collateral_statement(
     let of_retired = retired_headers(&archive, period, &retired).filter(|_| is_rest_current);
     let statement =
         archive.read(move |it| it.collateral_statement(owner, period, closings, &retired)).await?;
-    Ok((headers, of_retired, body(archive, statement, ending).await?))
+    Ok((headers, of_retired, body(archive, statement, ending).await?).into_response())
 }
 
 /// Names the `retired` ledgers that did not answer, if there are any, and says how far they are known.
