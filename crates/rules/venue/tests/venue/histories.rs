@@ -8,6 +8,7 @@ use ledger::Rules;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_venue::Venue;
 use wire::*;
 
 use crate::desk::*;
@@ -236,24 +237,41 @@ fn absurd_numbers_never_panic_or_unbalance_the_books() {
     }
 }
 
-/// Runs each history twice, passing the twin's venue through `pass` before every block.
-fn assert_twins_agree(pass: fn(&tidewater_venue::Venue) -> tidewater_venue::Venue) {
+/// Runs a history twice, passing the twin's venue through `pass` before every block.
+fn assert_twin_agrees(mut history: History, pass: fn(&Venue) -> Venue) {
+    let mut twin = history.desk.venue.clone();
+    for _ in 0..BLOCKS {
+        let (after, actions) = history.draw();
+        let mut other = history.desk.clone();
+        (other.venue, other.shadow) = (pass(&twin), None);
+        let outcomes = history.desk.block_after(after, actions.clone());
+        assert_eq!(other.block_after(after, actions), outcomes);
+        assert_eq!((&other.events, &other.sent), (&history.desk.events, &history.desk.sent));
+        assert_eq!(other.work, history.desk.work, "the ledger's state counts the steps");
+        assert_eq!(other.venue.has_work(), history.desk.venue.has_work());
+        assert!(encode(&other.venue) == encode(&history.desk.venue), "the states differ");
+        twin = other.venue;
+    }
+}
+
+fn assert_twins_agree(pass: fn(&Venue) -> Venue) {
     for seed in seeds() {
         let mut history = History::new(seed, seed % 4 == 3);
         history.desk.shadow = None;
-        let mut twin = history.desk.venue.clone();
-        for _ in 0..BLOCKS {
-            let (after, actions) = history.draw();
-            let mut other = history.desk.clone();
-            other.venue = pass(&twin);
-            let outcomes = history.desk.block_after(after, actions.clone());
-            assert_eq!(other.block_after(after, actions), outcomes);
-            assert_eq!((&other.events, &other.sent), (&history.desk.events, &history.desk.sent));
-            assert_eq!(other.work, history.desk.work, "the ledger's state counts the steps");
-            assert_eq!(other.venue.has_work(), history.desk.venue.has_work());
-            assert!(encode(&other.venue) == encode(&history.desk.venue), "the states differ");
-            twin = other.venue;
-        }
+        assert_twin_agrees(history, pass);
+    }
+}
+
+/// The other histories have no overtime. Some doubts outlast the shorter one here, and none the longer.
+#[test]
+fn in_overtime_money_is_conserved_and_a_restart_changes_nothing() {
+    for seed in seeds() {
+        let mut history = History::new(seed, seed % 3 == 2);
+        let span = [Span::seconds(8), OVERTIME_USUAL][seed as usize % 2];
+        let overtime = Overtime { from: Height(1), heights: span.0 / PACE.0 };
+        let desk = &mut history.desk;
+        desk.inbox.extend(desk.peers.iter().map(|it| (it.ledger, Message::Overtime { overtime })));
+        assert_twin_agrees(history, reload);
     }
 }
 

@@ -98,6 +98,48 @@ fn a_wrong_report_holds_no_units() {
 }
 
 #[test]
+fn a_wrong_report_holds_no_units_of_a_top_up_that_was_locked_during_it() {
+    let mut desk = usual().with_overtime().with_long(USD, "10300", "1000", DAY);
+    desk.report_price(ETH, "100");
+    let added = desk.lock_for('A', ETH, "500", minutes(31));
+    desk.report_marks(&["80"]);
+    desk.pass(Span::seconds(150));
+    assert!(seized(&desk).iter().all(|it| it.0 != added));
+    desk.report_price(ETH, "2000");
+    assert_eq!(crate::held::returned(&desk), n("0"), "a wrong report held units");
+    desk.pass(minutes(1));
+    assert_eq!(seized(&desk).last(), Some(&(added, n("4.974359"))));
+}
+
+#[test]
+fn a_collapse_that_is_confirmed_in_overtime_is_paid_for_with_the_whole_claim() {
+    let mut desk = usual().with_overtime().with_long(FERRO, "40000", "800", minutes(50));
+    desk.report_marks(&["0.1"]);
+    desk.pass(minutes(51));
+    assert_eq!(seized(&desk), []);
+    let (of, price) = (Priced::Market { market: BTC }, n("0.1"));
+    desk.operate(Operation::ConfirmPrice { of, price }).unwrap();
+    desk.pass(minutes(1));
+    assert!(desk.margin('B').balance >= n("39000"), "{:?}", desk.margin('B'));
+}
+
+#[test]
+fn a_lapsed_lien_goes_home_only_once_what_replaced_it_has_a_price() {
+    let mut desk = usual().with_overtime().with_long(USD, "11000", "1000", minutes(46));
+    let sound = desk.account('A').claims[0].lien;
+    desk.wait(Span::seconds(16 * 60 - 13));
+    desk.dead_feeds = true;
+    desk.wait(Span::seconds(11));
+    desk.lock('A', ETH, "500");
+    desk.pass(minutes(1));
+    assert_eq!((desk.dropped(sound), seized(&desk)), (n("0"), vec![]));
+    desk.dead_feeds = false;
+    desk.pass(Span::seconds(30));
+    assert_eq!((desk.position('A'), desk.margin('A').cash), (n("1000"), n("0")));
+    assert_eq!(desk.dropped(sound), n("11000"));
+}
+
+#[test]
 fn a_long_outage_of_the_venue_and_then_of_a_link_free_no_debtor() {
     for outage in [minutes(16), Span::hours(23)] {
         let mut desk = Desk::new().with_overtime();

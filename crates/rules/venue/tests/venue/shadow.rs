@@ -45,8 +45,9 @@ struct Rebuilt {
     /// The last agent that placed or amended each order.
     agents: BTreeMap<OrderId, Key>,
     announced: bool,
-    /// The expiries of the liens whose claims have lapsed.
-    lapsed: BTreeMap<LienId, Height>,
+    lapsed: BTreeSet<LienId>,
+    /// Each lien's last known expiry. A claim that was seized whole has no event for its lapse.
+    expiries: BTreeMap<LienId, Height>,
     /// What it held of each asset before it locked more at a price in doubt.
     before_fall: BTreeMap<AssetId, i128>,
 }
@@ -104,7 +105,7 @@ impl Shadow {
             // Views leave out the cash from liens in overtime, which still holds off a breach.
             let in_overtime = account.seizures.iter().filter(|it| {
                 rebuilt
-                    .lapsed
+                    .expiries
                     .get(&it.lien)
                     .is_some_and(|expiry| is_in_overtime(desk, it.lien.ledger, *expiry))
             });
@@ -115,7 +116,7 @@ impl Shadow {
                 "a breach was missed"
             );
             // The cash from a sealed claim ends no breach until it is confirmed.
-            let unsure = account.seizures.iter().filter(|it| rebuilt.lapsed.contains_key(&it.lien));
+            let unsure = account.seizures.iter().filter(|it| rebuilt.lapsed.contains(&it.lien));
             let sure_equity = account.margin.equity - unsure.map(|it| it.value).sum();
             rebuilt.announced &= sure_equity < account.margin.maintenance;
             let fetch = worth(&account, &listings, |it| it.conversion_fee, Stage::Lapsed);
@@ -219,8 +220,9 @@ impl Shadow {
     fn apply(&mut self, event: &Event) {
         match *event {
             Event::Claim { account, claim, change, amount } => {
-                let Rebuilt { claims, lapsed, .. } = self.of(account);
-                lapsed.extend((claim.stage == Stage::Lapsed).then_some((claim.lien, claim.expiry)));
+                let Rebuilt { claims, lapsed, expiries, .. } = self.of(account);
+                lapsed.extend((claim.stage == Stage::Lapsed).then_some(claim.lien));
+                expiries.insert(claim.lien, claim.expiry);
                 let before = claims.remove(&claim.lien).map_or(Amount::ZERO, |it| it.0);
                 let after =
                     if change == ClaimChange::Locked { before + amount } else { before - amount };

@@ -23,6 +23,16 @@ fn eth_seized(desk: &Desk) -> Amount {
 }
 
 #[test]
+fn a_short_pool_calls_in_no_units_whose_price_is_old() {
+    for earlier in [None, Some("5")] {
+        let mut desk = debtor_with_unreported_units(earlier);
+        assert!(desk.payout('B', ETH, "19800", "1").is_err());
+        desk.finish_work();
+        assert_eq!(eth_seized(&desk), n("0"));
+    }
+}
+
+#[test]
 fn unreported_units_do_not_pay_first_by_a_preference_or_an_earlier_expiry() {
     for (vouched, asset) in [(None, Some(ETH)), (None, None), (Some("5"), Some(ETH))] {
         let mut desk = debtor_with_unreported_units(vouched);
