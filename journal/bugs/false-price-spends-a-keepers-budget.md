@@ -10,4 +10,4 @@ Found by an independent test of proven reads.
 
 **Cost.** One more proof for each look at a thin margin.
 
-**Test.** `a_keeper_sizes_a_top_up_by_the_proven_price_and_haircut`.
+**Test.** `a_keeper_sizes_no_top_up_by_a_false_price_or_haircut`.

@@ -12,4 +12,4 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `the_fingerprint_covers_later_listings_and_the_mark_of_a_drill` in `operations`.
+**Test:** `the_fingerprint_covers_later_listings_the_newer_terms_and_the_mark_of_a_drill` in `operations`.

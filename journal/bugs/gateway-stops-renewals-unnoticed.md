@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Cost.** A true `--lien-life-max` under two and a half windows also gives the warning. A gateway can still stop renewals, as it can by dropping them.
 
-**Test.** `a_false_approval_does_not_stop_renewals_unnoticed`.
+**Test.** `an_approval_of_too_short_a_life_does_not_stop_renewals_unnoticed`.

@@ -30,3 +30,5 @@ state folder, and such a client checks replicas' signatures with the file of the
 `test_a_lone_local_gateways_false_refusal_is_not_believed`, and test_outcomes.py with no `deployment`.
 
 **Since then:** the client [checks a replica's signature on every answer](../signed-answers-in-the-clients.md), and learns later names and ledgers that way. `test_outcomes.py` and `test_signed_answers.py` have replaced the tests above.
+
+**Since signed answers,** a client needs the deployment, and `test_a_false_refusal_is_believed_only_on_trust` has replaced both tests of a lone gateway.

@@ -20,7 +20,7 @@ deadline. Link keys would not do, since a repair breaks their chain.
 
 **Test:** `a_false_refusal_does_not_get_a_command_signed_twice`, `an_order_that_filled_is_not_said_to_be_refused_or_unfilled`,
 `a_refusal_that_no_replica_has_signed_is_an_unknown_outcome`, `a_payment_that_a_gateway_says_it_shed_is_an_unknown_outcome` and
-`a_refusal_is_signed_by_whichever_replica_the_file_still_lists`.
+`an_outcome_and_a_revocation_are_signed_by_whichever_replica_the_caller_lists`.
 
 **Still open:** Reads and feeds are not signed. A program that repeats a command because a read does not show it makes the same calls as one
 that wants a second command, so no client can refuse the one and sign the other. Such a program should resend the signed bytes, or read from

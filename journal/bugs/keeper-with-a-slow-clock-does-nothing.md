@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Cost.** A proof may then be a second older than it seems. A client with a wrong clock and no way to the replicas loses a second in every six.
 
-**Test.** `a_wrong_clock_stops_proven_reads_only_if_no_option_or_replica_allows_for_it`.
+**Test.** `a_wrong_clock_stops_no_signed_read_or_command`.

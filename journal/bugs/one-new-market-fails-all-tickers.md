@@ -12,6 +12,6 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `test_a_market_that_the_file_lacks_costs_only_its_own_ticker`.
+**Test:** `test_a_market_that_the_file_lacks_is_named_by_the_venue`.
 
 **Since then:** the client [checks a replica's signature on every answer](../signed-answers-in-the-clients.md), and learns later names and ledgers that way. `test_outcomes.py` and `test_signed_answers.py` have replaced the tests above.

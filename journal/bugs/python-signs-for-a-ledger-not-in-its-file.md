@@ -12,6 +12,6 @@
 
 **What failed on the way:** Nothing.
 
-**Test:** `test_a_ledger_that_the_file_lacks_is_not_signed_for_nor_its_refusal_believed`.
+**Test:** `test_a_refusal_on_a_ledger_that_the_venue_does_not_name_is_not_believed`.
 
 **Since then:** the client [checks a replica's signature on every answer](../signed-answers-in-the-clients.md), and learns later names and ledgers that way. `test_outcomes.py` and `test_signed_answers.py` have replaced the tests above.

@@ -8,4 +8,4 @@
 
 **Fix.** The unit passes the id in with `LoadCredential`, with an empty default for a machine that has none.
 
-**Test.** `the_shipped_service_gets_the_firmware_id_without_being_root`, in the host crate. It does not run systemd.
+**Test.** `a_machine_is_known_only_by_the_firmware_id_that_the_shipped_service_gets`, in the host crate. It does not run systemd.

@@ -10,4 +10,4 @@
 
 **Cost.** Until version 5 is active, such a block still has wrong receipts, and the audit reports them. Resetting the count always would change blocks that 0.3.0 completed.
 
-**Test.** `version_4_runs_a_short_command_behind_one_that_lost_its_agent`, `version_4_survives_a_reply_to_a_command_that_lost_instructions`, `mixed_commands_stop_no_venue_on_version_4_or_after_its_upgrade`.
+**Test.** `version_4_runs_a_short_command_behind_one_that_lost_its_agent`, `version_4_survives_a_reply_to_a_command_that_lost_instructions`, `mixed_commands_stop_no_venue_on_version_4_or_after_its_upgrade`. Since the live venue runs only version 6, these three are cases in the corpus of version 5.
