@@ -41,5 +41,5 @@ The test of a collapse that is confirmed after the expiry also has a twin with o
 
 ## The known issues
 
-Every test that the page names exists, and is expected to fail unless its row says "None". One expected failure had no row, and now has one.
+Every test that the page names exists, and is expected to fail unless its row says "None". Two expected failures were not named there, and now are.
 Of the losses and wrong answers that version 6 set out to fix, these remain, and are listed: the newcomer's deficit, the second key's write-down, unsigned feeds and history, and a doubt that outlasts the overtime.
