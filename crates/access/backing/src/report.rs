@@ -153,7 +153,7 @@ impl Form {
         };
         let all = [
             "That the rules were followed. Three of a ledger's five keys can sign any state.",
-            "That prices are true, that an asset has value, or that seizures will land before their liens expire.",
+            "That prices are true, that an asset has value, or that seizures will land before their liens end.",
             "Anything after its time.",
         ];
         own.iter().chain(&all).map(|it| it.to_string()).collect()

@@ -196,7 +196,7 @@ fn read_venue(registry: &mut Registry, risk: &Risk, listings: &Listings) {
     let totals = [
         ("breaches", "Breaches since founding", risk.breaches),
         ("seizures", "Seizures since founding", risk.seizures),
-        ("late_seizures", "Seizures that came after their lien's expiry", risk.late_seizures),
+        ("late_seizures", "Seizures that came after their lien's end", risk.late_seizures),
     ];
     for (name, help, count) in totals {
         metric::<Counter>(registry, name, help).inc_by(count);
