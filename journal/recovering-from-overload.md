@@ -3,7 +3,8 @@
 At `a54a5ae5`, `cascade` failed on one machine, and the venue [kept shedding after the crash](bugs/venue-keeps-shedding-after-an-overload.md).
 These runs compare it with `0b83345f`, which has that fix, version 6 of the rules and signed answers.
 
-**The venue now recovers from an overload. Both commits failed `cascade` three times of three, on a host that was not quiet.**
+The venue now recovers from an overload. `0b83345f` passed `cascade` in both runs on a quiet host, one of them narrowly, and failed all four on a busy one.
+**Three passes of three have not been shown.** `a54a5ae5` failed its three runs, all on a busy host.
 
 ## Method
 
@@ -15,7 +16,7 @@ Loading took 18 to 27 s, against 10 to 13 on [a quiet host](quiet-host.md).
 target/release/tidewater drill drills/cascade.toml --json --data cluster | scripts/drill-figures
 ```
 
-## `cascade`
+## `cascade` on a busy host
 
 Each cell has the three runs in order. The scenario requires 99% served, seizures within 4 s, proofs within 2 s and 30,000 accounts liquidated.
 
@@ -41,15 +42,66 @@ Each cell has the three runs in order. The scenario requires 99% served, seizure
 | Orders served in each of the last 7 s, of 40,000 | 30 to 40; 17 to 51; 16 to 44 thousand | 39 to 40 thousand in each |
 
 For each commit, the share served falls as stolen time rises. That points to the host, but three runs do not prove it.
-One difference is unexplained. From 13 to 18 s, just after the traffic doubles, `0b83345f` served 27,000 to 47,000 orders a second in every run.
+One difference suggested a regression. From 13 to 18 s, just after the traffic doubles, `0b83345f` served 27,000 to 47,000 orders a second in every run.
 `a54a5ae5` did about as badly in one run, and served 42,000 to 83,000 in the other two.
+
+## `cascade` as the host became quiet
+
+Three more runs of `0b83345f` used a fresh machine of the same kind. `a54a5ae5` was not run there, so the two commits have not been compared on a quiet host.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| Passed | **No**: `served_min` | Yes | Yes |
+| Stolen time, % | 12.3 | 0.5 | 0.2 |
+| Orders served, % | 88.6 | 99.01 | 100 |
+| Traffic accepted, % | 88.0 | 98.3 | 99.2 |
+| Lock to margin, median, ms | 102 | 29 | 32 |
+| Lock to margin, p99, ms | 261 | 173 | 175 |
+| `order_p99`, ms | 1,024 | 692 | 167 |
+| `cancel_p99`, ms | 872 | 277 | 128 |
+| `proof_p99`, ms | 154 | 117 | 113 |
+| `seizure_max`, ms | 1,229 | 1,147 | 1,032 |
+| Accounts liquidated | 61,316 | 61,375 | 61,365 |
+| Of the 20,000 meant to breach | All | All | All |
+| The audit | Clean | Clean | Clean |
+| Cores of replicas and relays | 15.2 | 16.2 | 15.7 |
+| Peak memory of a process, MB | 1,777 | 1,824 | 1,811 |
+| Loading, s | 21.8 | 20.1 | 17.9 |
+
+The same program failed with 12% of its time stolen and passed with under 1%, so the host explains the failures. The dip from 13 to 18 s did not recur.
+There is little slack, though. Locks and seizures were also slower than in [the three runs of `ab98080f`](../docs/performance.md#the-headline), on another day's host:
+a median lock took 29 to 32 ms against 15 to 18, and the slowest seizure 1.0 to 1.1 s against 0.8 to 0.9. The cause of that is not known.
+
+## What version 6 costs
+
+The venue alone ran generated traffic under both versions of the rules, side by side, between those runs.
+
+```sh
+cargo bench -p tidewater-venues -- cascade 0.2 v5
+cargo bench -p tidewater-venues -- cascade 0.2
+```
+
+| | Version 5 | Version 6 |
+| --- | --- | --- |
+| Processor time in blocks for 800,000 orders, s | 3.11; 3.17; 3.08 | 3.22; 3.22; 3.26 |
+| In cuts, s | 0.35 in each | 0.36 in each |
+
+The results had the same digest. Version 6 took 2 to 6% longer, which is too little to explain the failures. This leaves out the cost of signing answers.
 
 ## Recovery
 
-After each run, a smaller drill sent 20,000 orders a second, and capped the venue's replicas at 60 Mbit/s for 6 s.
+After each of the first six runs, a smaller drill sent 20,000 orders a second, and capped the venue's replicas at 60 Mbit/s for 6 s.
 
 | | `a54a5ae5` | `0b83345f` |
 | --- | --- | --- |
 | Orders served from 5 to 15 s after the cap ended, % | 60; 53; 55 | 100; 100; 100 |
 
 `0b83345f` was back at the full rate in the first second after the cap.
+
+## Accounts that did not breach
+
+In one earlier run, 473 of the 20,000 staged accounts did not breach. That did not recur in these nine runs, and is still not explained.
+
+By reading, the drill sizes those accounts soundly. The price falls 0.4% further than the last one needs, while wandering prices can give back only about 0.1% of its notional.
+But loading gives up on orders that have not filled after 15 s, and reports nothing. An account left without its whole position may not breach.
+That is a guess. To settle it, loading should fail when a staged account lacks its position.
