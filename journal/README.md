@@ -58,6 +58,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
+- [Observers and feed servers](observers.md): decided, but not yet built
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
@@ -86,6 +87,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Bounding a block's work](bounding-a-block.md)
 - [Shedding orders](shedding-orders.md)
 - [Why orders were shed while execution was idle](orders-served.md)
+- [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)

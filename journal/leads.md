@@ -7,7 +7,7 @@ A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs)
 Money:
 
 - In `long-sleep` the books stay thin after the wake-up.
-- In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean.
+- In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean, and nine later runs did not repeat it. Loading silently gives up on unfilled orders, which [may be why](recovering-from-overload.md#accounts-that-did-not-breach).
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
 - A lapse may free a sound lien on the strength of a claim on a dark link.
 - At a lien's end: after a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
@@ -40,6 +40,7 @@ Replicas:
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
 - With syncs of 3 s, a handover's election often takes several rounds.
 - A leader that logs a falling version still stops every replica.
+- On a quiet host, `cascade`'s median lock took 29 to 32 ms at `0b83345f`, against 15 to 18 at `ab98080f` on another day. The two have not been run alternately.
 - Signing costs the leader's serving thread 0.8 µs a receipt, or 2 µs in JSON, in a test build. `cascade` has not been timed through gateways with and without it. Before 500,000 orders a second, it needs fewer allocations or the pool.
 
 Clients and tools:
