@@ -1,23 +1,20 @@
 # What each lane of .ci/run waits for. Lanes that wait for nothing more run side by side.
-#
-# Some lanes wait only to take turns: the three debug builds share one lock, and the drills would
-# crowd the other clusters.
 
-tools tests release:
-clippy: tests
-released: tests
-planted_build: released
+tools tests release clippy:
+released planted_build: tests
 lint: tools
-rust rust_clusters: tests tools
-python aged_python typescript interfaces: tests tools
-aged_rust: rust_clusters
-rolling: released tools
-planted: planted_build
-checker: release tools
-drills: release python
+rust: tests tools
 
-LANES := tests tools release clippy released planted_build lint rust rust_clusters python \
-  aged_python typescript interfaces aged_rust rolling planted checker drills
+# Clusters run on real timers. So none starts before the last compiler has ended, and they take turns.
+COMPILED := tools tests release clippy released planted_build
+rust_clusters python aged_python typescript interfaces: $(COMPILED)
+aged_rust planted: rust_clusters
+rolling: aged_rust
+checker: typescript
+drills: python aged_python
+
+LANES := $(COMPILED) lint rust rust_clusters python aged_python typescript interfaces aged_rust \
+  rolling planted checker drills
 .DEFAULT_GOAL := all
 .PHONY: all $(LANES)
 all: $(LANES)

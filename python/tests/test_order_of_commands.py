@@ -184,7 +184,8 @@ def test_no_cancel_overtakes_its_order_on_a_real_cluster(cluster, tmp_path):
     key.write(path := tmp_path / "trader.key")
 
     async def with_the_client():
-        async with AsyncClient(cluster.url, key, deadline="60s", patience=120) as client:
+        patient = {"deadline": "60s", "order_deadline": "60s", "patience": 120}
+        async with AsyncClient(cluster.url, key, **patient) as client:
             calls = []
             for id in range(1, 501):
                 calls.append(client.trade(orders.place(0, "buy", 1, 96, client_id=id)))

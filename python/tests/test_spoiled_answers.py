@@ -1,6 +1,7 @@
 """Whatever is wrong with an answer, a call gives a value or one of the documented errors."""
 
 import copy
+import gc
 import json
 import random
 from collections.abc import Iterator
@@ -78,6 +79,15 @@ def settings(cluster, tmp_path_factory):
     return {"urls": {"api": url}, "privateKey": path.read_text(), "options": options}
 
 
+@pytest.fixture
+def no_collection():
+    """Deep nesting takes the parser to the recursion limit, where no finalizer could run."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("no_collection")
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("name", CALLS)
 def test_one_wrong_field_crashes_no_call(name, settings, monkeypatch):
