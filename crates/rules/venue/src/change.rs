@@ -35,6 +35,7 @@ impl AccountMut<'_> {
     /// Runs `work`, which changes the account, and then touches it.
     #[inline]
     pub(crate) fn change<T>(&mut self, work: impl FnOnce(&mut Changing) -> T) -> T {
+        self.keep_record();
         let result = work(&mut Changing(self.reborrow()));
         self.touch();
         result
@@ -42,6 +43,7 @@ impl AccountMut<'_> {
 
     /// For a change that leaves the account's standing exactly as it was, and so needs no touch.
     pub(crate) fn neutral(&mut self) -> Changing<'_> {
+        self.keep_record();
         Changing(self.reborrow())
     }
 }
@@ -53,6 +55,7 @@ impl Changing<'_> {
         account.cash += change;
         context.emit(Event::Cash { account: account.key, reason, change, cash: account.cash });
         self.spend_proceeds(change, reason);
+        self.correct_record(change, reason);
     }
 }
 

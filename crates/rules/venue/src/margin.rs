@@ -83,6 +83,19 @@ impl AccountRef<'_> {
         net_cash: Usd,
         engaged: bool,
     ) -> Backing {
+        let exposure = || self.account.position_exposure(&self.shared.listings);
+        self.backing_with(treasury, holdings, net_cash, engaged, exposure)
+    }
+
+    /// An unrealised gain in `exposure` backs nothing, but it can cover a share of a write-down.
+    fn backing_with(
+        &self,
+        treasury: &Treasury,
+        holdings: &[Holding],
+        net_cash: Usd,
+        engaged: bool,
+        exposure: impl FnOnce() -> Exposure,
+    ) -> Backing {
         debug_assert!(self.are_staged(holdings));
         let mut backing = Backing { cash: net_cash, ..Backing::default() };
         for holding in holdings {
@@ -123,6 +136,11 @@ impl AccountRef<'_> {
             backing.awaits_report |= self.provisional_sales().any(|(_, it)| it.raised > Usd::ZERO);
         }
         backing.counted_cash = treasury.cash_share().of(backing.cash);
+        if self.shared.record.is_open() {
+            let Exposure { unrealised, at_risk, .. } = exposure();
+            let uncovered = self.share_held_back(treasury) - (unrealised - at_risk).max(Usd::ZERO);
+            backing.counted_cash = backing.counted_cash.min(backing.cash - uncovered);
+        }
         if backing.counted_cash < backing.cash {
             self.explain_share(treasury, &mut backing);
         }
@@ -225,7 +243,10 @@ impl Staged<'_> {
         exposure: &Exposure,
     ) -> Result<(), Refusal> {
         let account = self.account;
-        let backing = self.backing(treasury, &account.holdings, exposure.net_cash(cash), true);
+        let backing =
+            self.backing_with(treasury, &account.holdings, exposure.net_cash(cash), true, || {
+                *exposure
+            });
         match self.cover(treasury, &backing, exposure.required()) {
             Err(Refusal::MarginShort { .. })
                 if account.breached && !account.positions().is_empty() =>

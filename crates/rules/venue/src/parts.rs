@@ -18,6 +18,7 @@ use crate::collateral::stages::Ageing;
 use crate::collateral::statement::{Count, Repairs};
 use crate::loss::fund::Fund;
 use crate::loss::proceeds::Proceeds;
+use crate::loss::record::Record;
 use crate::loss::review::Trouble;
 use crate::loss::sweep::{Move, Swept};
 use crate::loss::watch::Watch;
@@ -59,6 +60,9 @@ pub(crate) struct Shared {
     /// shortfall. [`stored`](crate::stored) saves them.
     #[borsh(skip)]
     pub keeps_lapsed_on: Vec<LedgerId>,
+    /// [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub record: Record,
     pub pause: Option<Pause>,
     pub current_move: Move,
     /// Liquidations charge no fee before this.
@@ -162,6 +166,7 @@ impl Shared {
             old_prices: OldPrices::default(),
             unreported_since_restore: vec![],
             keeps_lapsed_on: vec![],
+            record: Record::default(),
             pause: None,
             current_move: Move::default(),
             free_until: Stamp(0),

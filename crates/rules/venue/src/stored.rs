@@ -30,7 +30,8 @@ impl BorshSerialize for Venue {
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
-        traders.queues.first_round_ended.serialize(writer)
+        traders.queues.first_round_ended.serialize(writer)?;
+        (&shared.record, &treasury.write_downs.charge).serialize(writer)
     }
 }
 
@@ -52,6 +53,8 @@ impl BorshDeserialize for Venue {
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
         venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
+        (venue.shared.record, venue.treasury.write_downs.charge) =
+            BorshDeserialize::deserialize_reader(reader)?;
         Ok(venue)
     }
 }

@@ -254,6 +254,7 @@ impl Venue {
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
             it.sweep_bankrupt(context, budget);
+            it.follow_record();
             let prices = it.gain_prices();
             it.custody().write_down(context, prices, budget);
         });

@@ -149,6 +149,10 @@ impl Survey {
 }
 
 impl Reckoning {
+    pub fn unpriced(&self) -> Usd {
+        self.unpriced
+    }
+
     pub fn deficit(&self) -> Usd {
         (-self.cautious).max(Usd::ZERO)
     }

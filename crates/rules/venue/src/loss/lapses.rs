@@ -135,6 +135,7 @@ impl AccountRef<'_> {
         }
         let sound = match self.account.positions().is_empty() {
             _ if standing.balance < standing.provisional => false,
+            _ if self.spent_recorded_gain(standing) > Usd::ZERO => false,
             true => standing.equity() >= Usd::ZERO,
             false => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
         };

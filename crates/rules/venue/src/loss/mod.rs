@@ -16,6 +16,7 @@ mod margin_calls;
 mod margin_to_free;
 mod overtime;
 pub(crate) mod proceeds;
+pub(crate) mod record;
 pub(crate) mod review;
 mod rounds;
 mod seizing;

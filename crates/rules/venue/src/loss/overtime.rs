@@ -28,7 +28,9 @@ impl AccountRef<'_> {
         holdings().next()?;
         let unconfirmed: Usd = self.account.holdings.iter().map(|it| self.doubtful_cash(it)).sum();
         let owed = standing.provisional - standing.balance;
-        let needed = standing.worst_gap().max(owed).max(CLAIM_VALUE_MIN) + unconfirmed;
+        let needed = standing.worst_gap().max(owed).max(CLAIM_VALUE_MIN)
+            + unconfirmed
+            + self.spent_recorded_gain(standing);
         let spare = holdings().map(|it| self.cover_in_overtime(it)).sum::<Usd>() - needed;
         if spare < Usd::ZERO {
             return None;

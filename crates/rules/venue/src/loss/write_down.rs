@@ -7,6 +7,7 @@ use ledger::Context;
 use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
 
 use super::fund::Reckoned;
+use super::record::{Charge, Gain, Rule, rule};
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::{gap, mul_div_ceil, mul_div_floor, share_floor, value_ceil};
@@ -15,7 +16,7 @@ use crate::scopes::{AccountRef, Custody};
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
 use crate::state::listings::MarketState;
-use crate::state::stake::{NetPosition, Position};
+use crate::state::stake::{Exposure, NetPosition};
 
 /// A loss within this share of the pools is left to the cut on payouts, as it is not worth a pause.
 const TOLERATED: Rate = Rate(10_000);
@@ -36,6 +37,9 @@ pub(crate) struct WriteDowns {
     began: Stamp,
     round: Option<Round>,
     repayment: Option<Repayment>,
+    /// [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub charge: Charge,
 }
 
 /// A write-down goes round all accounts twice: to add up their gains, and to take its share.
@@ -102,7 +106,7 @@ impl WriteDowns {
     }
 }
 
-fn tolerated(fund: &Reckoned) -> Usd {
+pub(super) fn tolerated(fund: &Reckoned) -> Usd {
     share_floor(fund.pooled, TOLERATED) + ROUNDING_ALLOWANCE
 }
 
@@ -139,15 +143,16 @@ impl Venue {
 impl AccountRef<'_> {
     /// What it may have lost at the marks in doubt. Each is taken as reported, or else at its worse value.
     fn unseen_loss(&self) -> Usd {
-        let loss = |position: Position| {
-            let Position { market, size, .. } = position;
-            let listed = &self.shared.listings[market];
-            match listed.pricing.is_reported_in_halt(self.shared.now, &self.shared.terms) {
-                true => self.reported_loss(NetPosition { market, size }),
-                false => position.exposure(listed).at_risk,
-            }
-        };
-        self.account.positions().iter().map(loss).sum()
+        self.account.positions().nets().map(|it| self.unseen_loss_of(it)).sum()
+    }
+
+    pub(super) fn unseen_loss_of(&self, position: NetPosition) -> Usd {
+        let (listed, mut exposure) = (&self.shared.listings[position.market], Exposure::default());
+        if listed.pricing.is_reported_in_halt(self.shared.now, &self.shared.terms) {
+            return self.reported_loss(position);
+        }
+        position.add_to(&mut exposure, listed);
+        exposure.at_risk
     }
 }
 
@@ -182,13 +187,17 @@ impl Custody<'_> {
             let write_downs = &mut self.treasury.write_downs;
             (write_downs.began, write_downs.round) = (self.shared.now, Some(Round::FIRST));
             write_downs.repayment = None;
+            write_downs.charge.is_running =
+                self.shared.record.is_open() && write_downs.charge.loss > Usd::ZERO;
         }
         let before = self.treasury.write_downs.total;
         while let Some(round) = self.treasury.write_downs.round
             && budget.step()
         {
-            self.treasury.write_downs.round =
-                self.continue_write_down(context, fund, round, awaits_prices, budget);
+            self.treasury.write_downs.round = match self.treasury.write_downs.charge.is_running {
+                true => self.continue_by_record(context, fund, round, awaits_prices, budget),
+                false => self.continue_write_down(context, fund, round, awaits_prices, budget),
+            };
             // The fund must have the gains before it is known what proceeds have to give.
             if round.loss.is_some()
                 && self.treasury.write_downs.round.is_some_and(|it| it.loss.is_none())
@@ -197,6 +206,8 @@ impl Custody<'_> {
             }
         }
         self.balance_with_fund(context, before, CashReason::WriteDown);
+        let write_downs = &mut self.treasury.write_downs;
+        write_downs.charge.last.0 -= write_downs.total - before;
     }
 
     /// A loss may yet be made good by what waits on a link, by held units that the venue keeps, or
@@ -233,6 +244,7 @@ impl Custody<'_> {
                     self.traders.queues.proceeds.gains_remain |= sure < gain;
                     let part = sure.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
                     self.change_written_down(context, id, part, CashReason::WriteDown);
+                    self.account_mut(id).add_to_record(-part);
                     budget.spend(1);
                 }
                 Some(_) => {}
@@ -246,11 +258,79 @@ impl Custody<'_> {
         };
         // A deposit may have arrived during the first round, or an outage may have begun a grace.
         let loss = loss_to_write_down(fund).filter(|_| !awaits_prices && self.may_write_down())?;
+        let loss = Some(loss - self.loss_left_to_record()).filter(|it| *it > tolerated(fund))?;
         if gains == Usd::ZERO {
             return self.turn_to_proceeds();
         }
         context.emit(Event::WriteDown { loss, gains });
         Some(Round { next: AccountId(1), gains, loss: Some(loss) })
+    }
+
+    /// What the open record has yet to collect from gains that rest on marks in doubt.
+    fn loss_left_to_record(&self) -> Usd {
+        if self.shared.record.is_open() { self.treasury.write_downs.charge.loss } else { Usd::ZERO }
+    }
+
+    /// The same by recorded gains. What their owners cannot pay then falls on present balances.
+    fn continue_by_record(
+        &mut self,
+        context: &mut Context,
+        fund: &Reckoned,
+        mut round: Round,
+        awaits_prices: bool,
+        budget: &mut Budget,
+    ) -> Option<Round> {
+        let end = self.traders.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
+        for id in (round.next.0..end).map(AccountId) {
+            let (owner, spared) = (self.account(id), self.traders.queues.proceeds.spared(id));
+            let Gain { whole, sure, given, slippage } = owner.recorded_gain(spared);
+            match round.loss {
+                None => round.gains += whole,
+                Some(loss) if whole > Usd::ZERO => {
+                    let standing = owner.last_standing();
+                    let solvency = owner.sure_solvency(&standing);
+                    let left = standing.balance - spared - owner.unseen_loss();
+                    let payable = match rule() {
+                        Rule::Capped => solvency.min(left + slippage).max(left),
+                        _ => solvency.max(left),
+                    };
+                    let share = whole.min(Usd(mul_div_ceil(whole.0, loss.0, round.gains.0)));
+                    let charge = &mut self.treasury.write_downs.charge;
+                    let part = (share.min(sure) - given).min(payable).max(Usd::ZERO);
+                    charge.is_spent &= sure >= share;
+                    charge.loss = (charge.loss - part).max(Usd::ZERO);
+                    (charge.taken, charge.rest) = (charge.taken + part, charge.rest - part);
+                    if let Some(recorded) = self.account_mut(id).keep_record() {
+                        recorded.given += part;
+                    }
+                    self.change_written_down(context, id, part, CashReason::WriteDown);
+                    budget.spend(1);
+                }
+                Some(_) => {}
+            }
+        }
+        if end < self.traders.accounts.len() {
+            return Some(Round { next: AccountId(end), ..round });
+        }
+        let may_begin = !awaits_prices && self.may_write_down();
+        let charge = &mut self.treasury.write_downs.charge;
+        if round.loss.is_none() {
+            let Some(whole) = loss_to_write_down(fund).filter(|_| may_begin) else {
+                charge.is_running = false;
+                return None;
+            };
+            (charge.loss, charge.rest, charge.is_spent) = (charge.loss.min(whole), whole, true);
+            if round.gains > Usd::ZERO {
+                context.emit(Event::WriteDown { loss: charge.loss, gains: round.gains });
+                let loss = Some(charge.loss + charge.taken);
+                return Some(Round { next: AccountId(1), gains: round.gains, loss });
+            }
+        }
+        charge.is_running = false;
+        if charge.is_spent {
+            charge.loss = Usd::ZERO;
+        }
+        (charge.rest - charge.loss > tolerated(fund)).then_some(Round::FIRST)
     }
 
     /// Starts again, for the part of a loss that gains cannot cover.

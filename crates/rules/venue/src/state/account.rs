@@ -66,14 +66,15 @@ pub(crate) struct Account {
     pub volume: Volume,
     /// The transfers of cash that it has sent.
     pub transfers: HourlyCount,
+    pub recorded: Option<Box<crate::loss::record::Recorded>>,
     /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
     /// next is charged.
     #[borsh(skip)]
     memo: (u64, Exposure),
 }
 
-// Every order fetches its account's whole row, which is 15 cache lines.
-const _: () = assert!(size_of::<Account>() <= 960);
+// Every order fetches its account's whole row, which is 16 cache lines.
+const _: () = assert!(size_of::<Account>() <= 1024);
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Choices {
@@ -128,6 +129,7 @@ impl Account {
             lapse_carry: Usd::ZERO,
             volume: Volume::default(),
             transfers: HourlyCount::default(),
+            recorded: None,
             memo: Default::default(),
         }
     }

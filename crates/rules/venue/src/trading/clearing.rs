@@ -11,6 +11,7 @@ use super::fills::{Deal, Party};
 use super::form::needs_margin;
 use super::matcher::{Company, Matcher};
 use super::participant::Participant;
+use crate::loss::record::{Rule, rule};
 use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
 use crate::parts::Treasury;
 use crate::state::account::AccountId;
@@ -100,13 +101,17 @@ impl Matcher<'_> {
         }
         let standing = self.standing(party.id);
         let withheld = account.with_staged(|it| it.withheld_credit());
-        let (equity, now) = (standing.worse_equity() - withheld, &standing.exposure);
+        let share = match rule() {
+            Rule::LimitsCloses => account.share_held_back(treasury),
+            _ => Usd::ZERO,
+        };
+        let (equity, now) = (standing.worse_equity() - withheld - share, &standing.exposure);
         let change = cash + then.funding + then.unrealised - standing.balance;
         let keeps_ratio =
             (equity + change).0 >= mul_div_ceil(equity.0, then.maintenance.0, now.maintenance.0);
         let is_unsure = standing.is_unsure() || withheld > Usd::ZERO;
         let is_near = is_unsure && loss <= share_floor(deal.notional, NEAR_MARK);
-        if !(keeps_ratio || is_near && standing.solvency() + change >= Usd::ZERO) {
+        if !(keeps_ratio || is_near && standing.solvency() + change >= share) {
             margin?;
         }
         // Another market may be spending all that is above initial margin.

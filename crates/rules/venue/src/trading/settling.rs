@@ -54,6 +54,10 @@ impl Exchange<'_> {
         let mut tapes = Vec::from_iter(
             sheets.iter_mut().map(|it| (take(&mut it.events), take(&mut it.trades))),
         );
+        let mut slips = vec![];
+        for (events, trades) in tapes.iter().filter(|_| self.shared.record.is_open()) {
+            slips.extend(trades.iter().filter_map(|it| self.slip_in(&events[*it as usize..])));
+        }
         let (last, now) = (self.traders.orders.trades, self.shared.now);
         self.traders.orders.trades +=
             tapes.iter().map(|(_, trades)| trades.len() as u64).sum::<u64>();
@@ -69,6 +73,7 @@ impl Exchange<'_> {
             context.runner.clone().beside(join, || self.settle_accounts(context, &sheets, reviews))
         };
         self.books.markets = books;
+        self.follow_slips(slips);
 
         let events = &mut tapes[0].0;
         for Correction { sheet, event, cash: more } in corrections {

@@ -43,6 +43,7 @@ mod preferences;
 mod premiums;
 mod prices;
 mod protected_positions;
+mod recorded_gains;
 mod releases;
 mod reports;
 mod rounds;

@@ -259,7 +259,6 @@ fn cash_comes_back_to_a_parent_that_has_no_account() {
 }
 
 #[test]
-#[should_panic = "equal winners gave unequal shares"]
 fn a_trade_with_a_second_key_avoids_no_write_down() {
     let mut desk = winner();
     desk.join(&[('W', USD, "100000"), ('K', USD, "100000")]);

@@ -58,7 +58,9 @@ pub(super) fn venue(old: &Venue) -> Fields {
         old.traders.queues.proceeds,
         old.treasury.settlement.sampling,
         old.traders.queues.switches_in_outage,
-        None::<u64>, // first_round_ended
+        None::<u64>,                                       // first_round_ended
+        (0u64, None::<u8>),                                // record
+        (0i128, 0i128, false, false, 0i128, 0i128, 0i128), // its charge
     ]
 }
 
@@ -137,6 +139,7 @@ pub(super) fn account(old: &Account) -> Fields {
         old.lapse_carry,
         old.volume,
         old.transfers,
+        None::<u8>, // recorded
     ]
 }
 
