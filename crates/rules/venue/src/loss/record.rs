@@ -33,7 +33,7 @@ pub(crate) enum Rule {
     OwnLoss,
 }
 
-const RULE: Rule = Rule::PassesOn;
+const RULE: Rule = Rule::OwnLoss;
 
 /// `WRITE_DOWN_RULE` chooses another by its number, so that one build can compare them all.
 pub(crate) fn rule() -> Rule {
