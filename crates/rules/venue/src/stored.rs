@@ -31,6 +31,7 @@ impl BorshSerialize for Venue {
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
         traders.queues.first_round_ended.serialize(writer)?;
+        treasury.write_downs.corrections.serialize(writer)?;
         (&shared.record, &treasury.write_downs.charge).serialize(writer)
     }
 }
@@ -53,6 +54,7 @@ impl BorshDeserialize for Venue {
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
         venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
+        venue.treasury.write_downs.corrections = BorshDeserialize::deserialize_reader(reader)?;
         (venue.shared.record, venue.treasury.write_downs.charge) =
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(venue)

@@ -6,6 +6,7 @@
 
 pub(crate) mod backstop;
 mod closing;
+pub(crate) mod corrections;
 mod deferral;
 mod deleveraging;
 pub(crate) mod fund;

@@ -31,9 +31,13 @@ pub(crate) enum Rule {
     PassesOn,
     /// The same, but a record answers only for its own loss, and keeps lapsed claims.
     OwnLoss,
+    /// At once, by present balances at the last accepted marks. Shares are corrected as marks return.
+    Corrected,
+    /// The same, with slippage since the record added back to a balance, up to the recorded gain.
+    AddsBack,
 }
 
-const RULE: Rule = Rule::OwnLoss;
+const RULE: Rule = Rule::Corrected;
 
 /// `WRITE_DOWN_RULE` chooses another by its number, so that one build can compare them all.
 pub(crate) fn rule() -> Rule {
@@ -41,7 +45,9 @@ pub(crate) fn rule() -> Rule {
     static CHOSEN: OnceLock<Rule> = OnceLock::new();
     *CHOSEN.get_or_init(|| {
         let number = std::env::var("WRITE_DOWN_RULE").ok().and_then(|it| it.parse::<usize>().ok());
-        number.map_or(RULE, |it| [Present, Record, LimitsCloses, Capped, PassesOn, OwnLoss][it])
+        number.map_or(RULE, |it| {
+            [Present, Record, LimitsCloses, Capped, PassesOn, OwnLoss, Corrected, AddsBack][it]
+        })
     })
 }
 
@@ -114,7 +120,7 @@ impl Venue {
                 (mark.price, mark.is_sure) = (market.mark(), !market.pricing.in_doubt());
             }
         }
-        if rule() == Rule::Present
+        if matches!(rule(), Rule::Present | Rule::Corrected)
             || self.shared.current_move.is_unfinished
             || self.treasury.write_downs.is_unfinished()
         {
@@ -189,10 +195,22 @@ impl AccountRef<'_> {
         Gain { whole, sure, given: recorded.given, slippage: recorded.slippage }
     }
 
+    /// Its gain, with what it has given away since the record was opened.
+    pub(crate) fn gain_with_slippage(&self, spared: Usd) -> Usd {
+        let (Gain { whole, slippage, .. }, standing) =
+            (self.recorded_gain(spared), self.last_standing());
+        let balance = standing.balance - spared;
+        let added = whole.min(balance + slippage).min(self.sure_solvency(&standing));
+        balance.max(added).max(Usd::ZERO)
+    }
+
     /// The most that a write-down by the open record could take, at the worse values.
     pub(crate) fn share_held_back(&self, treasury: &Treasury) -> Usd {
         let Gain { sure, given, .. } = self.recorded_gain(Usd::ZERO);
-        let gain = (sure - given).max(Usd::ZERO);
+        let gain = match rule() {
+            Rule::AddsBack => self.gain_with_slippage(Usd::ZERO),
+            _ => (sure - given).max(Usd::ZERO),
+        };
         gain - treasury.cash_share().of(gain)
     }
 
@@ -273,7 +291,7 @@ impl Exchange<'_> {
             }
             let loser = self.account(from);
             let solvency = loser.sure_solvency(&loser.last_standing()).max(Usd::ZERO);
-            if rule() >= Rule::PassesOn
+            if matches!(rule(), Rule::PassesOn | Rule::OwnLoss)
                 && to != FUND
                 && loser.share_held_back(self.treasury) > solvency
             {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
 
+use super::corrections::Corrections;
 use super::fund::Reckoned;
 use super::record::{Charge, Gain, Rule, rule};
 use crate::Venue;
@@ -40,6 +41,9 @@ pub(crate) struct WriteDowns {
     /// [`stored`](crate::stored) saves it.
     #[borsh(skip)]
     pub charge: Charge,
+    /// Those that went by marks in doubt. [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub corrections: Corrections,
 }
 
 /// A write-down goes round all accounts twice: to add up their gains, and to take its share.
@@ -164,10 +168,14 @@ impl Custody<'_> {
         prices: GainPrices,
         budget: &mut Budget,
     ) {
-        let fund = &self.reckon();
         if context.closed || self.shared.current_move.is_unfinished {
+            self.reckon();
             return;
         }
+        if !self.treasury.write_downs.is_unfinished() {
+            self.correct_write_downs(context);
+        }
+        let fund = &self.reckon();
         let awaits_prices = prices == GainPrices::Awaited;
         let is_due = loss_to_write_down(fund).is_some() && !awaits_prices && self.may_write_down();
         if !is_due {
@@ -175,7 +183,9 @@ impl Custody<'_> {
             *began = Stamp(self.shared.now.0.saturating_sub(SPACING.0)).max(*began);
         }
         let wait = match prices {
-            GainPrices::AtStake(value) if value > tolerated(fund) => MARK_WAIT,
+            GainPrices::AtStake(value) if value > tolerated(fund) && rule() < Rule::Corrected => {
+                MARK_WAIT
+            }
             _ => Span(0),
         };
         if self.shared.pause.is_none()
@@ -187,8 +197,10 @@ impl Custody<'_> {
             let write_downs = &mut self.treasury.write_downs;
             (write_downs.began, write_downs.round) = (self.shared.now, Some(Round::FIRST));
             write_downs.repayment = None;
-            write_downs.charge.is_running =
-                self.shared.record.is_open() && write_downs.charge.loss > Usd::ZERO;
+            write_downs.charge.is_running = self.shared.record.is_open()
+                && write_downs.charge.loss > Usd::ZERO
+                && rule() < Rule::Corrected;
+            write_downs.charge.is_spent |= rule() == Rule::AddsBack;
         }
         let before = self.treasury.write_downs.total;
         while let Some(round) = self.treasury.write_downs.round
@@ -236,9 +248,19 @@ impl Custody<'_> {
         let end = self.traders.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
         for id in (round.next.0..end).map(AccountId) {
             let spared = self.traders.queues.proceeds.spared(id);
-            let gain = (self.account(id).last_standing().balance - spared).max(Usd::ZERO);
+            let balance = self.account(id).last_standing().balance - spared;
+            let gain = match rule() {
+                Rule::AddsBack => self.account(id).gain_with_slippage(spared),
+                _ => balance.max(Usd::ZERO),
+            };
             match round.loss {
                 None => round.gains += gain,
+                Some(loss) if rule() >= Rule::Corrected => {
+                    let part = gain.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
+                    self.note_share(id, if gain > Usd::ZERO { gain } else { balance }, part);
+                    self.change_written_down(context, id, part, CashReason::WriteDown);
+                    budget.spend(usize::from(gain > Usd::ZERO));
+                }
                 Some(loss) if gain > Usd::ZERO => {
                     let sure = (gain - self.account(id).unseen_loss()).max(Usd::ZERO);
                     self.traders.queues.proceeds.gains_remain |= sure < gain;
@@ -263,12 +285,19 @@ impl Custody<'_> {
             return self.turn_to_proceeds();
         }
         context.emit(Event::WriteDown { loss, gains });
+        if rule() >= Rule::Corrected {
+            self.begin_noting_shares();
+        }
         Some(Round { next: AccountId(1), gains, loss: Some(loss) })
     }
 
     /// What the open record has yet to collect from gains that rest on marks in doubt.
     fn loss_left_to_record(&self) -> Usd {
-        if self.shared.record.is_open() { self.treasury.write_downs.charge.loss } else { Usd::ZERO }
+        if self.shared.record.is_open() && rule() < Rule::Corrected {
+            self.treasury.write_downs.charge.loss
+        } else {
+            Usd::ZERO
+        }
     }
 
     /// The same by recorded gains. What their owners cannot pay then falls on present balances.
@@ -348,6 +377,7 @@ impl Custody<'_> {
             Repayment::Due if spare <= Usd::ZERO => return,
             Repayment::Due => {
                 context.emit(Event::Repayment { value: spare.min(before), owed: before });
+                self.treasury.write_downs.corrections.note_repayment(spare.min(before), before);
                 (FUND, spare.min(before), before)
             }
         };
@@ -363,7 +393,7 @@ impl Custody<'_> {
         self.balance_with_fund(context, before, CashReason::Repayment);
     }
 
-    fn change_written_down(
+    pub(super) fn change_written_down(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -377,7 +407,12 @@ impl Custody<'_> {
     }
 
     /// Moves to the fund what accounts have given since the total was `before`, or the reverse.
-    fn balance_with_fund(&mut self, context: &mut Context, before: Usd, reason: CashReason) {
+    pub(super) fn balance_with_fund(
+        &mut self,
+        context: &mut Context,
+        before: Usd,
+        reason: CashReason,
+    ) {
         if self.treasury.write_downs.total != before {
             self.move_cash(context, FUND, self.treasury.write_downs.total - before, reason);
             self.traders.review_touched(context, self.shared);

@@ -280,3 +280,183 @@ fn a17_shards_and_restarts_change_no_record() {
     });
     assert!(states[0] == states[1]);
 }
+
+#[test]
+fn a18_netting_at_the_mark_avoids_nothing() {
+    nets_a_debt(|desk| {
+        desk.report_price(FERRO, "0.4");
+        desk.cross('W', 'K', "9000");
+        desk.report_marks(&["99"]);
+        desk.cross('K', 'W', "9000");
+    });
+}
+
+/// `W` is long 1,000 from 100 at 110, with `locked`. `S` is short from 110. Their feed dies, and FERRO falls.
+fn with_a_gain_at_a_dead_mark(locked: &str) -> Desk {
+    let mut desk = usual().with_overtime();
+    desk.join(&[('W', USD, locked), ('L', FERRO, "500000"), ('S', USD, "300000")]);
+    desk.cross_in(SOL, 'W', 'L', "1000");
+    desk.report_marks(&["100", "110"]);
+    desk.cross_in(SOL, 'L', 'S', "1000");
+    settle_up(&mut desk, 'L');
+    desk.marks.truncate(1);
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.7");
+    desk
+}
+
+fn return_at(desk: &mut Desk, mark: &str) {
+    desk.marks.push(n(mark));
+    restart_and_wait(desk);
+}
+
+#[test]
+fn b01_a_loser_at_a_dead_mark_is_not_liquidated_for_a_share_that_is_not_its_own() {
+    let mut desk = with_a_gain_at_a_dead_mark("10500");
+    restart_and_wait(&mut desk);
+    return_at(&mut desk, "95");
+    assert_eq!((given(&desk, ['W', 'S'])[0], desk.position_in_sol('W')), (0, n("1000")));
+}
+
+#[test]
+fn b02_nor_does_it_lose_more_at_a_mark_that_nearly_bankrupts_it() {
+    let mut desk = with_a_gain_at_a_dead_mark("10500");
+    restart_and_wait(&mut desk);
+    return_at(&mut desk, "91");
+    given(&desk, ['W', 'S']);
+    println!("GIVEN b02 solvency {}", desk.solvency('W'));
+    assert!(desk.solvency('W') > n("1400"));
+}
+
+#[test]
+fn b03_a_bankrupt_loser_keeps_nothing_and_its_winner_loses_no_collateral() {
+    let mut desk = with_a_gain_at_a_dead_mark("10500");
+    restart_and_wait(&mut desk);
+    return_at(&mut desk, "60");
+    given(&desk, ['W', 'S']);
+    assert!(desk.solvency('W') < n("1") && desk.margin('S').balance > n("17600"));
+}
+
+#[test]
+fn b04_the_true_winner_cannot_give_its_gain_away_first() {
+    let mut desk = with_a_gain_at_a_dead_mark("300000");
+    desk.lock('K', USD, "300000");
+    hand_over(&mut desk, 'S', 'K', 15_000);
+    restart_and_wait(&mut desk);
+    return_at(&mut desk, "95");
+    assert_eq!(given(&desk, ['W', 'S', 'K'])[0], 0);
+}
+
+#[test]
+fn b05_a_write_down_that_was_repaid_is_not_corrected() {
+    let mut desk = with_a_gain_at_a_dead_mark("300000");
+    restart_and_wait(&mut desk);
+    desk.report_price(FERRO, "1");
+    desk.pass(minutes(61));
+    return_at(&mut desk, "95");
+    assert_eq!(given(&desk, ['W', 'S']), [0, 0]);
+}
+
+#[test]
+fn b06_each_write_down_of_a_long_slide_is_corrected() {
+    let mut desk = with_a_gain_at_a_dead_mark("300000");
+    for price in ["0.66", "0.62", "0.58", "0.54", "0.5", "0.46", "0.42", "0.38", "0.34", "0.3"] {
+        desk.wait(Span::seconds(150));
+        desk.report_price(FERRO, price);
+    }
+    return_at(&mut desk, "95");
+    assert_eq!(given(&desk, ['W', 'S'])[0], 0);
+}
+
+/// The gain of `W` at the dead mark is only the debt of `D`, and the mark's return cancels both. The pool is
+/// for the gain of `P`, who takes all that it can meanwhile. `N` then comes and wins.
+#[test]
+fn b07_a_winner_who_leaves_first_leaves_no_loss_to_a_gain_that_was_not_there() {
+    let mut desk = usual().with_overtime();
+    desk.join(&[('P', USD, "100000"), ('L', FERRO, "100000")]);
+    desk.join(&[('W', USD, "300000"), ('D', USD, "300000")]);
+    hand_over(&mut desk, 'L', 'P', 9_750);
+    settle_up(&mut desk, 'L');
+    desk.cross_in(SOL, 'W', 'D', "1000");
+    desk.report_marks(&["100", "110"]);
+    desk.marks.truncate(1);
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.7");
+    desk.join(&[('N', USD, "100000"), ('M', USD, "100000")]);
+    hand_over(&mut desk, 'M', 'N', 5_000);
+    settle_up(&mut desk, 'M');
+    let paid = ["5000", "3390"].map(|it| it.to_owned());
+    let paid = [(USD, &paid[0]), (FERRO, &paid[1])]
+        .map(|(asset, value)| desk.payout('P', asset, value, "1").map(|it| it.value));
+    println!("GIVEN b07 P is paid {paid:?}");
+    restart_and_wait(&mut desk);
+    return_at(&mut desk, "100");
+    assert_eq!(given(&desk, ['P', 'W', 'N'])[1..], [0, 0]);
+}
+
+#[test]
+fn b08_a_loser_is_not_written_down_while_the_mark_is_dead() {
+    let mut desk = with_a_gain_at_a_dead_mark("300000");
+    restart_and_wait(&mut desk);
+    assert_eq!(given(&desk, ['W', 'S'])[0], 0);
+}
+
+impl Desk {
+    fn position_in_sol(&self, name: char) -> Size {
+        self.account(name).positions.iter().filter(|it| it.market == SOL).map(|it| it.size).sum()
+    }
+}
+
+/// What eight traders and two newcomers give of one loss. If `is_dead`, a move of SOL just before it
+/// is seen only later.
+fn seeded_history(seed: u64, is_dead: bool) -> [i128; 10] {
+    use rand::{RngExt, SeedableRng};
+    let names = ['A', 'B', 'C', 'D', 'E', 'F', 'G', 'H', 'N', 'M'];
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+    let mut pick = |count: usize| rng.random_range(0..count);
+    let mut desk = usual().with_overtime();
+    names[..8].iter().for_each(|it| _ = desk.lock(*it, USD, "3000000"));
+    desk.lock('L', FERRO, "1000000");
+    (0..3).for_each(|_| hand_over(&mut desk, 'L', names[pick(8)], 1_000 * (1 + pick(20) as i64)));
+    settle_up(&mut desk, 'L');
+    for _ in 0..1 + pick(5) {
+        let buyer = pick(8);
+        let size = (100 * (1 + pick(10))).to_string();
+        desk.cross_in(SOL, names[buyer], names[(buyer + 1 + pick(7)) % 8], &size);
+        desk.report_marks(&["100", &(95 + pick(11)).to_string()]);
+    }
+    let mark = n::<Price>(&(85 + pick(31)).to_string());
+    desk.marks[SOL.index()] = mark;
+    desk.marks.truncate(if is_dead { 1 } else { 2 });
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.6");
+    names[8..].iter().for_each(|it| _ = desk.lock(*it, USD, "3000000"));
+    for _ in 0..1 + pick(6) {
+        let loser = pick(10);
+        let (winner, dollars) = ((loser + 1 + pick(9)) % 10, 1_000 * (1 + pick(15) as i64));
+        hand_over(&mut desk, names[loser], names[winner], dollars);
+        desk.wait(Span::seconds(pick(90) as u64));
+        desk.venue = reload(&desk.venue);
+    }
+    desk.marks.resize(2, mark);
+    desk.wait(minutes(3));
+    names.map(|it| desk.account(it).written_down.0 / MICRO)
+}
+
+#[test]
+fn c01_a_dead_feed_changes_nobodys_share() {
+    let (mut loss, mut misplaced, mut on_newcomers, mut wrong, mut worst) = (0, 0, 0, 0, (0, 0));
+    for seed in 0..200 {
+        let [fair, given] = [false, true].map(|is_dead| seeded_history(seed, is_dead));
+        let excess: i128 = given.iter().zip(fair).map(|(given, fair)| (given - fair).max(0)).sum();
+        let own: i128 = fair.iter().sum();
+        (loss, misplaced) = (loss + own, misplaced + excess);
+        on_newcomers += given[8] + given[9];
+        wrong += i32::from(excess * 100 > own);
+        worst = worst.max((excess * 100 / own, seed));
+    }
+    println!(
+        "GIVEN c01 of {loss}: misplaced {misplaced}, on newcomers {on_newcomers}, over 1% in {wrong} of 200, worst (%, seed) {worst:?}"
+    );
+    assert_eq!(misplaced / 200, 0);
+}
