@@ -253,6 +253,7 @@ impl Venue {
             it.exchange().serve_alarms(context, budget);
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
+            it.custody().note_bankrupt_sharers();
             it.sweep_bankrupt(context, budget);
             it.follow_record();
             let prices = it.gain_prices();

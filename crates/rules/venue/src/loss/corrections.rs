@@ -8,16 +8,14 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Key, MICRO, MarketId, Price, Size, Usd};
+use wire::{CashReason, Key, MarketId, Price, Size, Usd};
 
 use crate::math::{magnitude, mul_div_floor, value_floor};
 use crate::scopes::Custody;
 use crate::state::account::AccountId;
 
-/// Older write-downs stand as they were made.
+/// Beyond this many, the two oldest are corrected as one.
 const KEPT_MAX: usize = 8;
-/// What a sweep leaves to a bankrupt account is less than this.
-const SWEPT: Usd = Usd(MICRO);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Corrections {
@@ -25,6 +23,8 @@ pub(crate) struct Corrections {
     pending: Vec<Pending>,
     /// Whether the last of them is the write-down under way.
     is_noting: bool,
+    /// What the sweep of the marks that have returned lets each bankrupt account off.
+    forgiven: BTreeMap<AccountId, Usd>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -45,6 +45,27 @@ struct Share {
     given: Usd,
 }
 
+impl Pending {
+    fn absorb(&mut self, earlier: Self) {
+        let mut shares = BTreeMap::from_iter(self.shares.drain(..).map(|it| (it.key, it)));
+        for old in earlier.shares {
+            let (key, given) = (old.key, old.given);
+            let add =
+                |it: &mut Share| (it.balance, it.given) = (it.balance + given, it.given + given);
+            shares.entry(key).and_modify(add).or_insert(Share { unsure: vec![], ..old });
+        }
+        self.shares = shares.into_values().collect();
+    }
+}
+
+/// Each one's part of all that they have given, by their balances.
+fn dues(shares: &[Share]) -> Vec<Usd> {
+    let loss: Usd = shares.iter().map(|it| it.given).sum();
+    let each = shares.iter().map(|it| it.balance.max(Usd::ZERO));
+    let gains: Usd = each.clone().sum();
+    each.map(|gain| gain.min(Usd(mul_div_floor(gain.0, loss.0, gains.0.max(1))))).collect()
+}
+
 impl Corrections {
     pub(super) fn note_repayment(&mut self, value: Usd, owed: Usd) {
         for share in self.pending.iter_mut().flat_map(|it| &mut it.shares) {
@@ -57,16 +78,19 @@ impl Custody<'_> {
     pub(super) fn begin_noting_shares(&mut self) {
         let in_doubt = self.shared.listings.markets.iter().filter(|it| it.pricing.in_doubt());
         let marks = Vec::from_iter(in_doubt.map(|it| (it.terms.id, it.mark())));
-        let Corrections { pending, is_noting } = &mut self.treasury.write_downs.corrections;
+        let Corrections { pending, is_noting, .. } = &mut self.treasury.write_downs.corrections;
         *is_noting = !marks.is_empty();
         if *is_noting {
             pending.push(Pending { marks, shares: vec![] });
-            pending.drain(..pending.len().saturating_sub(KEPT_MAX));
+            if pending.len() > KEPT_MAX {
+                let oldest = pending.remove(0);
+                pending[0].absorb(oldest);
+            }
         }
     }
 
     pub(super) fn note_share(&mut self, id: AccountId, balance: Usd, given: Usd) {
-        let Corrections { pending, is_noting } = &mut self.treasury.write_downs.corrections;
+        let Corrections { pending, is_noting, .. } = &mut self.treasury.write_downs.corrections;
         let Some(Pending { marks, shares }) = pending.last_mut().filter(|_| *is_noting) else {
             return;
         };
@@ -75,6 +99,19 @@ impl Custody<'_> {
         let unsure = Vec::from_iter(held.filter(|(_, size)| *size != Size::ZERO));
         if balance > Usd::ZERO || !unsure.is_empty() {
             shares.push(Share { id, key: account.key, balance, unsure, given });
+        }
+    }
+
+    /// Runs before the sweep. A share may be all that makes its owner bankrupt.
+    pub(crate) fn note_bankrupt_sharers(&mut self) {
+        let Corrections { pending, forgiven, .. } = &mut self.treasury.write_downs.corrections;
+        let is_back = |it: &(MarketId, Price)| !self.shared.listings[it.0].pricing.in_doubt();
+        let due = pending.iter().filter(|it| it.marks.iter().any(is_back));
+        for share in due.flat_map(|it| &it.shares).filter(|it| it.given > Usd::ZERO) {
+            let shortfall = self.traders.account(self.shared, share.id).last_standing().shortfall();
+            if shortfall > forgiven.get(&share.id).copied().unwrap_or_default() {
+                forgiven.insert(share.id, shortfall);
+            }
         }
     }
 
@@ -92,6 +129,7 @@ impl Custody<'_> {
             let back = Vec::from_iter(it.marks.extract_if(.., |(market, _)| is_back(*market)));
             self.correct(context, &mut it.shares, &back, &mut moved);
         }
+        self.treasury.write_downs.corrections.forgiven.clear();
         pending.retain(|it| !it.marks.is_empty());
         self.treasury.write_downs.corrections.pending = pending;
         self.balance_with_fund(context, before, CashReason::WriteDown);
@@ -106,7 +144,7 @@ impl Custody<'_> {
         back: &[(MarketId, Price)],
         moved: &mut BTreeMap<AccountId, Usd>,
     ) {
-        let mut most = vec![];
+        let (mut most, before) = (vec![], dues(shares));
         for share in shares.iter_mut() {
             let (owner, mut won) = (self.account(share.id), Usd::ZERO);
             let taken = moved.get(&share.id).copied().unwrap_or_default();
@@ -123,23 +161,23 @@ impl Custody<'_> {
             let standing = owner.last_standing();
             let gain = standing.balance - self.traders.queues.proceeds.spared(share.id);
             let to_take = gain.max((won - taken).min(owner.sure_solvency(&standing)));
-            // The other side of a bankrupt account has gone without what it gave already.
-            let is_swept = won < Usd::ZERO && standing.accepted_solvency() < SWEPT;
-            let to_return =
-                if is_swept { Usd::ZERO } else { self.treasury.write_downs.owed_to(share.id) };
+            let to_return = self.treasury.write_downs.owed_to(share.id).min(share.given);
             most.push(match owner.account.key == share.key {
                 true => (to_return, to_take.max(Usd::ZERO)),
                 false => (Usd::ZERO, Usd::ZERO),
             });
         }
-        let loss: Usd = shares.iter().map(|it| it.given).sum();
-        let gains: Usd = shares.iter().map(|it| it.balance.max(Usd::ZERO)).sum();
-        let change = |(share, (to_return, to_take)): (&Share, (Usd, Usd))| {
-            let gain = share.balance.max(Usd::ZERO);
-            let due = gain.min(Usd(mul_div_floor(gain.0, loss.0, gains.0.max(1))));
-            (due - share.given).clamp(-to_return, to_take)
-        };
-        let changes = Vec::from_iter(shares.iter().zip(most).map(change));
+        let mut changes = dues(shares);
+        for (place, change) in changes.iter_mut().enumerate() {
+            let (to_return, to_take) = most[place];
+            *change = (*change - before[place]).clamp(-to_return, to_take);
+            // The other side of a bankrupt account has gone without that much already.
+            let forgiven = &mut self.treasury.write_downs.corrections.forgiven;
+            if let Some(forgiven) = forgiven.get_mut(&shares[place].id) {
+                let kept = (-*change).clamp(Usd::ZERO, *forgiven);
+                (*change, *forgiven) = (*change + kept, *forgiven - kept);
+            }
+        }
         let to_take: Usd = changes.iter().map(|it| (*it).max(Usd::ZERO)).sum();
         let to_return: Usd = changes.iter().map(|it| (-*it).max(Usd::ZERO)).sum();
         let matched = to_take.min(to_return);

@@ -285,9 +285,9 @@ fn a17_shards_and_restarts_change_no_record() {
 fn a18_netting_at_the_mark_avoids_nothing() {
     nets_a_debt(|desk| {
         desk.report_price(FERRO, "0.4");
-        desk.cross('W', 'K', "9000");
-        desk.report_marks(&["99"]);
-        desk.cross('K', 'W', "9000");
+        desk.cross('W', 'K', "4500");
+        desk.report_marks(&["98"]);
+        desk.cross('K', 'W', "4500");
     });
 }
 
@@ -415,7 +415,7 @@ fn seeded_history(seed: u64, is_dead: bool) -> [i128; 10] {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
     let mut pick = |count: usize| rng.random_range(0..count);
     let mut desk = usual().with_overtime();
-    names[..8].iter().for_each(|it| _ = desk.lock(*it, USD, "3000000"));
+    names[..8].iter().for_each(|it| _ = desk.lock(*it, USD, "1000000"));
     desk.lock('L', FERRO, "1000000");
     (0..3).for_each(|_| hand_over(&mut desk, 'L', names[pick(8)], 1_000 * (1 + pick(20) as i64)));
     settle_up(&mut desk, 'L');
@@ -430,7 +430,7 @@ fn seeded_history(seed: u64, is_dead: bool) -> [i128; 10] {
     desk.marks.truncate(if is_dead { 1 } else { 2 });
     desk.wait(Span::seconds(12));
     desk.report_price(FERRO, "0.6");
-    names[8..].iter().for_each(|it| _ = desk.lock(*it, USD, "3000000"));
+    names[8..].iter().for_each(|it| _ = desk.lock(*it, USD, "1000000"));
     for _ in 0..1 + pick(6) {
         let loser = pick(10);
         let (winner, dollars) = ((loser + 1 + pick(9)) % 10, 1_000 * (1 + pick(15) as i64));
@@ -459,4 +459,80 @@ fn c01_a_dead_feed_changes_nobodys_share() {
         "GIVEN c01 of {loss}: misplaced {misplaced}, on newcomers {on_newcomers}, over 1% in {wrong} of 200, worst (%, seed) {worst:?}"
     );
     assert_eq!(misplaced / 200, 0);
+}
+
+#[test]
+fn b09_one_wrong_mark_as_the_feed_returns_charges_no_loser() {
+    let mut desk = with_a_gain_at_a_dead_mark("300000");
+    restart_and_wait(&mut desk);
+    desk.marks.push(n("95"));
+    desk.tick();
+    desk.report_marks(&["100", "110"]);
+    restart_and_wait(&mut desk);
+    assert_eq!(given(&desk, ['W', 'S'])[1], 0);
+}
+
+#[test]
+fn b10_a_suspect_mark_that_proves_wrong_moves_nothing() {
+    let mut desk = with_a_gain_at_a_dead_mark("300000");
+    desk.marks.push(n("9"));
+    restart_and_wait(&mut desk);
+    desk.report_marks(&["100", "110"]);
+    restart_and_wait(&mut desk);
+    assert_eq!(given(&desk, ['W', 'S'])[1], 0);
+}
+
+#[test]
+fn b11_shards_and_restarts_change_no_correction() {
+    let states = [(1, false), (7, true)].map(|(shards, restarts)| {
+        let mut desk = usual();
+        desk.join(&[('E', USD, "500000"), ('D', FERRO, "500000")]);
+        hand_over(&mut desk, 'D', 'E', 19_500);
+        settle_up(&mut desk, 'D');
+        let mut desk = desk.with_crowd(10_500, "200");
+        (desk.runner, desk.allowance) = (runner::Runner::default().with_shards(shards), 256);
+        let steps: [fn(&mut Desk); 5] = [
+            |desk| desk.report_marks(&["101"]),
+            |desk| desk.set_status(BTC, MarketStatus::Halted),
+            |desk| desk.report_price(FERRO, "0.6"),
+            |desk| desk.report_marks(&["75"]),
+            |desk| desk.set_status(BTC, MarketStatus::Open),
+        ];
+        for step in steps {
+            step(&mut desk);
+            for _ in 0..3 {
+                desk.tick();
+                if restarts {
+                    desk.venue = reload(&desk.venue);
+                }
+            }
+            desk.finish_work();
+        }
+        desk.wait(minutes(2));
+        given(&desk, ['E', 'R', '\u{10000}']);
+        assert_eq!(desk.risk().deficit, n("0"));
+        encode(&desk.venue)
+    });
+    assert!(states[0] == states[1]);
+}
+
+/// `W` has only its gain at the dead mark and $11,000, and a long in BTC with a stop.
+#[test]
+fn b12_a_share_at_a_dead_mark_blocks_no_stop_elsewhere() {
+    let mut desk = usual().with_overtime();
+    desk.join(&[('W', USD, "21000"), ('L', FERRO, "500000"), ('S', USD, "300000")]);
+    desk.cross('W', 'S', "1000");
+    desk.cross_in(SOL, 'W', 'L', "1000");
+    desk.report_marks(&["100", "110"]);
+    desk.cross_in(SOL, 'L', 'S', "1000");
+    settle_up(&mut desk, 'L');
+    desk.place('W', stop("98", reducing(market_order(Sell, "1000")))).unwrap();
+    desk.marks.truncate(1);
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.51");
+    desk.report_marks(&["98"]);
+    desk.place('S', limit(Buy, "1000", "97.9")).unwrap();
+    desk.wait(Span::seconds(5));
+    given(&desk, ['W', 'S']);
+    assert_eq!(desk.account('W').positions.len(), 1);
 }

@@ -59,7 +59,7 @@ pub(super) fn venue(old: &Venue) -> Fields {
         old.treasury.settlement.sampling,
         old.traders.queues.switches_in_outage,
         None::<u64>,                                       // first_round_ended
-        (NO_ROWS, false),                                  // corrections
+        (NO_ROWS, false, NO_ROWS),                         // corrections
         (0u64, None::<u8>),                                // record
         (0i128, 0i128, false, false, 0i128, 0i128, 0i128), // its charge
     ]
