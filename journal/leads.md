@@ -10,18 +10,19 @@ Money:
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean.
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
 - A lapse may free a sound lien on the strength of a claim on a dark link.
-- After a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
-- A provisional seizure's correction may land late with under a window of lag.
+- At a lien's end: after a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
+- At a lien's end: a provisional seizure's correction may land late with under a window of lag.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
 - Three power cuts about 7 s apart fired dead-man's switches that had hours left.
-- A hold in flight on a ledger that is lost for good may leave its owner's cash provisional for ever.
+- At a lien's end: a hold in flight on a ledger that is lost for good may leave its owner's cash provisional for ever.
 - A lapse whose close waits for a spared maker is sealed that much later, which comes off its window: 4 s, or up to 34 s if a ledger keeps changing leaders.
 - On an overloaded machine, a record of requests across distant leaders had a home release end as `release_expired`, which nobody traced.
 - Flapping feeds may restart a write-down's wait without end, and repeated outages the wait for a suspect leg.
-- A trader could time a lapse to a dead feed, and so cap its loss. `backing` may offset provisional cash against an unrelated overdue seizure.
+- `backing` may offset provisional cash against an unrelated overdue seizure.
 - A write-down may take cash from a last seizure of version 4 as if it were a gain.
 - A bid that is cancelled and placed again in each block's first round counts for funding, although only the takers after it could meet it. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
+- An agent's direct close may be refused behind 1,000 of a relative's orders.
 
 Replicas:
 
@@ -46,10 +47,11 @@ Clients and tools:
 - When a relay stops just before a fall, a keeper covers in about 3.5 s, where it took 2. On a very busy machine a gateway took 2.15 s to leave a frozen follower.
 - `backing` allows a fixed 5 s of clock skew.
 - A gateway reached 1.3 GB under reduce-only orders on 1,500 connections.
+- `test_ccxt_trades_and_reports_a_symbol_by_its_present_id` failed once at a load of 290, and its traceback was lost.
 - While the venue is down, a collateral statement counts a retired ledger as silent.
 - A reporter that goes on reporting some prices and drops others is not named as silent.
 - `lock` and `top-up` learn from the feed how much the venue sent back, and the keeper then rests that asset for 10 minutes. A gateway can fake that.
-- `Version::changes_reports` and the client's marked reports only served the activation of version 4, which no leader does now.
+- The clients' marked reports only served the activation of version 4, which no leader does now.
 - `--found` may set a sound folder aside during a read error.
 
 ## Checks that are looser than the rule
@@ -63,6 +65,8 @@ Clients and tools:
 - Neither the audit nor the money search checks that a release leaves later top-ups.
 - Drills trust their gateways, so they never check a refusal's signature.
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
+- No corpus case notices the branch of `ClosedUntilReopened` in `forgotten_ledgers` when it alone is forced.
+- The audit does not check that a fired order cancels those of its own orders that it may.
 
 ## From the check of sub-accounts and order options
 

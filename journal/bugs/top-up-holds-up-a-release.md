@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `a_release_may_rest_on_the_vouched_units_that_its_seizure_leaves`.
+From version 6 [no lock waits for a report](lock-just-after-a-feed-dies.md) at all.
+
+**Test.** `a_lock_between_two_slow_reports_backs_and_pays_at_once`.
