@@ -247,6 +247,10 @@ impl AccountMut<'_> {
         {
             self.add_to_record(change.min(Usd::ZERO));
         }
+        // A repayment that has begun is finished, and must not treat its last accounts better.
+        if reason == CashReason::Repayment {
+            self.add_to_record(change);
+        }
     }
 
     pub(crate) fn add_to_record(&mut self, change: Usd) {
