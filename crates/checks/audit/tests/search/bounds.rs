@@ -611,6 +611,16 @@ impl Bounds {
             .map(|it| (real(it.raised.0) - books.fetch(it.asset, it.paid + it.amount)).max(0.0));
         let is_large = -surplus - uncharged.sum::<f64>() > books.pooled() / 100.0 + rounding;
         let wrote_down = change.has(|it| matches!(it, Event::WriteDown { .. }));
+        let moves = |wanted| {
+            change.has(|it| {
+                matches!(*it, Event::Cash { reason, change, .. }
+                    if reason == wanted && change.max(-change) > Usd::whole(1))
+            })
+        };
+        let repays = change.has(|it| matches!(it, Event::Repayment { .. }));
+        if moves(CashReason::Repayment) && moves(CashReason::WriteDown) && !repays {
+            *self.counts.entry("corrections").or_default() += 1;
+        }
         // An old price may wait 80 s for another, and a write-down as long again for a mark in doubt.
         let may_wait = [change.before, books].iter().any(|books| {
             let positions = books.accounts.values().flat_map(|it| &it.positions);
