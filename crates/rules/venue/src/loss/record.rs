@@ -37,7 +37,7 @@ pub(crate) enum Rule {
     AddsBack,
 }
 
-const RULE: Rule = Rule::Corrected;
+const RULE: Rule = Rule::AddsBack;
 
 /// `WRITE_DOWN_RULE` chooses another by its number, so that one build can compare them all.
 pub(crate) fn rule() -> Rule {
