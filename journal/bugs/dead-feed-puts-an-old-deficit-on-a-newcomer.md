@@ -8,6 +8,6 @@
 
 **Fix.** In part. A write-down waits only if more is at stake at the worse values than the loss that the venue tolerates, 1% of the pools.
 
-**What remains.** A larger market still delays it, and a winner whose whole gain rests on a missing mark gives nothing. Undoing the earlier fix would write down losers instead. [Three fuller fixes](../gains-when-a-loss-arises.md) were built, and each did other harm.
+**What remains.** A larger market still delays it, and a winner whose whole gain rests on a missing mark gives nothing. Undoing the earlier fix would write down losers instead. Of the [fuller fixes](../gains-when-a-loss-arises.md) that were built, one holds: write down at once, and correct the shares when the mark returns. It is still a prototype.
 
 **Test.** `a_write_down_waits_for_no_mark_with_little_at_stake`. Expected to fail: `a_dead_feed_leaves_no_loss_to_a_newcomer`.
