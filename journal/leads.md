@@ -41,7 +41,6 @@ Replicas:
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
 - With syncs of 3 s, a handover's election often takes several rounds.
 - A leader that logs a falling version still stops every replica.
-- On a quiet host, `cascade`'s median lock took 29 to 32 ms at `0b83345f`, against 15 to 18 at `ab98080f` on another day. The two have not been run alternately.
 - Signing costs the leader's serving thread 0.8 µs a receipt, or 2 µs in JSON, in a test build. `cascade` has not been timed through gateways with and without it. Before 500,000 orders a second, it needs fewer allocations or the pool.
 
 Clients and tools:
