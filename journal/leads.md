@@ -7,7 +7,7 @@ A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs)
 Money:
 
 - In `long-sleep` the books stay thin after the wake-up.
-- In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean, and nine later runs did not repeat it. Loading silently gives up on unfilled orders, which [may be why](recovering-from-overload.md#accounts-that-did-not-breach).
+- In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean, and fifteen later runs did not repeat it. Loading silently gives up on unfilled orders, which [may be why](recovering-from-overload.md#accounts-that-did-not-breach).
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
 - A lapse may free a sound lien on the strength of a claim on a dark link.
 - At a lien's end: after a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
