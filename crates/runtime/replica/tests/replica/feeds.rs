@@ -343,7 +343,11 @@ async fn a_replica_that_an_override_went_without_replays_and_reads_none_of_the_l
         pass(100).await;
         assert!(consensus::override_doubt(&host, "data".as_ref()).unwrap());
     }
-    group.run(&alice(), add(me, 2)).await;
+    // The override closes the ledger for a minute.
+    pass(70_000).await;
+    let reopen = wire::Operation::Reopen { ledgers: 2, abandoned: vec![wire::LedgerId::VENUE] };
+    group.operate(reopen).await.unwrap();
+    group.run(&alice(), add(me, 2)).await.outcome.unwrap();
 
     // It has stopped its feeds by now, and has the lost block in memory.
     pass(1_500).await;
