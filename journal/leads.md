@@ -30,7 +30,7 @@ Replicas:
 - After a restart in a crash, the leader's first commit can wait about 0.8 s, probably for the cuts that five replicas write to one disk.
 - `lagging-relays` may be slower since seizures ceased to put cuts off: 2.5 to 3.2 s against 2.0 to 2.9, on different machines.
 - One of 136 random topologies committed blocks and made no certificate. It did not repeat. In simulation, none of 342 patterns of two-way cuts did so.
-- A draft of flow control once gave 37 background steps where limits.md allows 33. A flood of payouts from unfunded keys got a quiet maker's orders refused.
+- A flood of payouts from unfunded keys got a quiet maker's orders refused.
 - On a collateral ledger, each sub-account and an expired keeper may get a share of turns of their own.
 - Three slow standbys of one replica may keep cutting off each other's seeds. A standby asks only once whether the ledger has its old copy's blocks.
 - On a starved machine, `slide`'s `order_p99` rose from 130 to 235 ms with the last changes. Closing the leader's window sooner may be why.

@@ -131,6 +131,9 @@ fn require_bounded(block: &Block, work: &Work, events: &[Event]) {
     let mut background = block.allowance + 15 + MAKERS_ASSURED;
     if let breaches @ 1.. = events.iter().filter(|it| matches!(it, Event::Breach { .. })).count() {
         background += 576 + breaches as u32 + 4_096;
+    } else if events.iter().any(|it| matches!(it, Event::Funding { .. })) {
+        // A payment starts a search too. One that finds no breach takes only this much of its 576.
+        background += 64;
     }
     assert!(work.background <= background, "{work:?} on an allowance of {}", block.allowance);
 }
