@@ -68,6 +68,7 @@ Clients and tools:
 - No corpus case shows two branches of `ProposalsExpireOnChange`, which write only what version 2 never stores. `version_2_notes_no_changes_that_a_restart_before_the_upgrade_would_lose` covers them.
 - No corpus case notices the branch of `ClosedUntilReopened` in `forgotten_ledgers` when it alone is forced.
 - The audit does not check that a fired order cancels those of its own orders that it may.
+- `a_replica_that_an_override_went_without_replays_and_reads_none_of_the_lost_blocks` passes even if feeds keep their recent blocks when a state is loaded. It does so with and without its wait for the reopening.
 
 ## From the check of sub-accounts and order options
 
