@@ -20,7 +20,7 @@
 
 ## What binds
 
-A fresh clone at `f39d0999` took 1,735 s on a machine with other work, while clusters still started beside the compilers. It is processor time, and no longer waiting. The machine stays about 90% busy once the clusters start.
+A fresh clone at `f39d0999` took 1,735 s on a machine with other work, while clusters still started beside the compilers. With them waiting, one at `6e01fefa` took 1647 s, also beside other builds. It is processor time, and no longer waiting. The machine stays about 90% busy once the clusters start.
 
 - A test build takes about 70 processor-minutes. The release, the planted copy and the earlier release each compile most of the workspace again, and it now has a third frozen venue.
 - The corpus's replays with a restart after each block are the longest tests. Half of their time is in the kernel, starting threads for each load.
