@@ -1,6 +1,6 @@
-//! The venue alone, on generated traffic: how long its blocks and cuts take.
+//! The venue on generated traffic: how long its blocks, the ledger's frame and cuts take.
 //!
-//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|falls|makers|mass-cancel] [SCALE] [v5]`. The scale multiplies the
+//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|ten-makers|falls|makers|mass-cancel] [SCALE] [v5]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
@@ -9,13 +9,16 @@
 //! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
 //! `shards=N` divides every phase without threads, so that a profile shows what is serial.
 //! `v5` runs the frozen rules of version 5. The scenario `activation` times the move from those to version 6.
+//! `save=FILE` writes part of `worst-day`'s late crash, and `replay=FILE` times that again.
 
 mod activation;
 mod crowd;
 mod falls;
+mod frame;
 mod loading;
 mod makers;
 mod recording;
+mod replay;
 mod scenarios;
 mod timings;
 mod world;
@@ -30,7 +33,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn main() -> Result<(), String> {
     let mut scenario: fn(f64, Version) = scenarios::tour;
-    let (mut scale, mut version) = (1.0, Version::CURRENT);
+    let (mut scale, mut version, mut saved, mut replayed) = (1.0, Version::CURRENT, None, None);
     for argument in std::env::args().skip(1).filter(|it| it != "--bench") {
         match (argument.as_str(), argument.parse()) {
             ("makers", _) => scenario = makers::run,
@@ -38,6 +41,7 @@ fn main() -> Result<(), String> {
             ("tour", _) => scenario = scenarios::tour,
             ("cascade", _) => scenario = scenarios::cascade,
             ("worst-day", _) => scenario = scenarios::worst_day,
+            ("ten-makers", _) => scenario = scenarios::ten_makers,
             ("falls", _) => scenario = falls::run,
             ("activation", _) => scenario = |scale, _| activation::run(scale),
             ("loading", _) => scenario = loading::run,
@@ -55,10 +59,16 @@ fn main() -> Result<(), String> {
                 let millis = millis.parse().ok().filter(|it| [1, 2, 4, 5, 10].contains(it));
                 world::BLOCK_MILLIS.store(millis.ok_or("ms is 1, 2, 4, 5 or 10")?, Relaxed);
             }
+            (named, _) if let Some(path) = named.strip_prefix("save=") => saved = Some(path.to_owned()),
+            (named, _) if let Some(path) = named.strip_prefix("replay=") => replayed = Some(path.to_owned()),
             (_, Ok(number @ 0.001..=10.0)) => scale = number,
             _ => return Err(format!("{argument} is no scenario, and no scale from 0.001 to 10")),
         }
     }
-    scenario(scale, version);
+    match (saved, replayed) {
+        (Some(path), _) => replay::save(&path, scale, version).map_err(|it| format!("{path}: {it}"))?,
+        (_, Some(path)) => replay::run(&path).map_err(|it| format!("{path}: {it}"))?,
+        (None, None) => scenario(scale, version),
+    }
     Ok(())
 }

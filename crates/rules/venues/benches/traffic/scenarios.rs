@@ -82,19 +82,37 @@ pub const WORST_DAY: Population = Population {
 pub const WORST_CRASH: Traffic =
     Traffic { orders_per_s: 500e3, order_mix: [46, 44, 5, 5], lien_ops_per_s: 15e3, ..CRASH };
 
+/// 12% in 80 seconds.
+pub const GENTLE_SLIDE: Weather = Weather { drift: SLIDE.drift / 2.0, ..CALM };
+const WORST_STEADY: Traffic = Traffic { orders_per_s: 150e3, order_mix: [50, 46, 3, 1], ..STEADY };
+
 pub fn worst_day(scale: f64, version: Version) {
-    let (population, crash) = (WORST_DAY, WORST_CRASH);
-    let steady = Traffic { orders_per_s: 150e3, order_mix: [50, 46, 3, 1], ..STEADY };
-    let slide = Weather { drift: SLIDE.drift / 2.0, ..CALM };
+    whole_day(WORST_DAY, scale, version);
+}
+
+/// The same day, with four orders in five from ten accounts.
+pub fn ten_makers(scale: f64, version: Version) {
+    whole_day(Population { trader_skew: 1.7, ..WORST_DAY }, scale, version);
+}
+
+/// Runs `worst-day` up to the last 24 s of its crash.
+pub fn reach_late_crash(population: Population, scale: f64, version: Version) -> World {
     let mut world = World::load(population, scale, version);
-    world.phase("calm", 5, steady, CALM);
-    world.phase("slide", 20, steady, slide);
-    world.phase("rush", 20, crash, slide);
-    world.phase("mass breach", 1, crash, Weather { breachers_drift: BREACHING_DRIFT, ..slide });
-    world.phase("crash", 39, crash, slide);
-    world.phase("bottom", 5, crash, CALM);
-    world.phase("after", 10, steady, CALM);
-    let none = Traffic { orders_per_s: 0.0, lien_ops_per_s: 0.0, ..steady };
+    let breaching = Weather { breachers_drift: BREACHING_DRIFT, ..GENTLE_SLIDE };
+    world.phase("calm", 5, WORST_STEADY, CALM);
+    world.phase("slide", 20, WORST_STEADY, GENTLE_SLIDE);
+    world.phase("rush", 20, WORST_CRASH, GENTLE_SLIDE);
+    world.phase("mass breach", 1, WORST_CRASH, breaching);
+    world.phase("early crash", 15, WORST_CRASH, GENTLE_SLIDE);
+    world
+}
+
+fn whole_day(population: Population, scale: f64, version: Version) {
+    let mut world = reach_late_crash(population, scale, version);
+    world.phase("late crash", 24, WORST_CRASH, GENTLE_SLIDE);
+    world.phase("bottom", 5, WORST_CRASH, CALM);
+    world.phase("after", 10, WORST_STEADY, CALM);
+    let none = Traffic { orders_per_s: 0.0, lien_ops_per_s: 0.0, ..WORST_STEADY };
     world.phase("prices alone", 10, none, CALM);
     world.print_totals();
 }

@@ -66,6 +66,7 @@ pub struct Timings {
     pub blocks: Times,
     pub price_blocks: Times,
     pub sample_blocks: Times,
+    pub frames: Times,
     /// The executing thread's two parts of a cut: cloning the shell, and copying rows.
     pub shells: Times,
     pub rows: Times,
@@ -89,11 +90,12 @@ impl Timings {
 
     pub fn print(&self, name: &str, seconds: usize) {
         let Self { orders, refused, trades, breaches, seizures, .. } = *self;
-        let (blocks, cuts) = (self.blocks.seconds(), self.cut_seconds());
-        print!("{name}: busy {:.0}%", 100.0 * (blocks + cuts) / seconds as f64);
+        let parts = [self.blocks.seconds(), self.frames.seconds(), self.cut_seconds()];
+        print!("{name}: busy {:.0}%", 100.0 * parts.iter().sum::<f64>() / seconds as f64);
         if orders > 0 {
-            let [blocks, cuts] = [blocks, cuts].map(|it| 1e6 * it / orders as f64);
-            print!(", {blocks:.2} µs an order and {cuts:.2} for cuts");
+            let [venue, frame, cuts] = parts.map(|it| 1e6 * it / orders as f64);
+            let all = venue + frame + cuts;
+            print!(", {all:.3} µs an order: venue {venue:.3}, frame {frame:.3}, cuts {cuts:.3}");
         }
         println!(
             "\n  {orders} orders, {refused} refused, {trades} trades, {breaches} breaches, \

@@ -1,5 +1,6 @@
 //! The venue, and all that feeds it: the crowd, the reporters and the collateral ledgers.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,12 +15,16 @@ use wire::*;
 
 use crate::crowd::{Crowd, Population, Traffic, key, on_tick, size_for};
 use crate::falls::Losses;
+use crate::frame::Frame;
+use crate::replay::Input;
 use crate::timings::{Times, Timings, helpers_seconds, resident_megabytes, runner, timed};
 
 /// A day, in heights.
 const LIFE: u64 = 864_000;
-/// The steps of background work that a leader allows in a millisecond.
-const ALLOWANCE: u32 = 200;
+/// The steps of background work that a leader allows in a millisecond. With under 500, `worst-day`'s liquidation falls behind.
+const ALLOWANCE: u32 = 1_000;
+/// A replica's feeds keep a block's events, so the next blocks cannot reuse that memory while it is in the cache.
+const BLOCKS_KEPT: usize = 64;
 /// How often the venue samples premiums, counting from its first block.
 const BLOCKS_PER_SAMPLE: usize = 5_000;
 
@@ -54,23 +59,31 @@ pub struct World {
     commands: Vec<Command>,
     serial: u64,
     digest: table::Digest,
+    /// Blocks with operators' commands run without it, since those are not signed.
+    frame: Option<Frame>,
+    recent_events: VecDeque<Vec<Event>>,
+    /// Each block's, if they are being kept.
+    pub inputs: Option<Vec<Input>>,
     pub current: Timings,
     finished: Vec<Timings>,
 }
 
 impl World {
-    /// Opens every account. Trader 0 takes the other side of each position.
-    pub fn load(population: Population, scale: f64, version: Version) -> Self {
+    /// A venue with no accounts yet.
+    pub fn new(population: Population, scale: f64, version: Version) -> Self {
         let [traders, breachers, resting_orders] =
             [population.traders, population.breachers, population.resting_orders]
                 .map(|it| (it as f64 * scale) as usize);
         let mut deployment = fixtures::deployment(3);
         let market = |id| Market::standard(MarketId(id), &format!("M{id}"));
         deployment.markets = (0..=population.markets as u16).map(market).collect();
-        let mut world = Self {
+        Self {
             stale_link: false,
             venue: Versioned::found(&deployment, LedgerId::VENUE),
             version,
+            frame: Some(Frame::new(&deployment)),
+            recent_events: VecDeque::new(),
+            inputs: None,
             deployment,
             crowd: Crowd::new(Population { traders, breachers, resting_orders, ..population }),
             scale,
@@ -86,14 +99,25 @@ impl World {
             digest: Default::default(),
             current: Timings::default(),
             finished: vec![],
-        };
-        let ((), took) = timed(|| world.open_accounts());
+        }
+    }
+
+    /// Opens every account. Trader 0 takes the other side of each position.
+    pub fn load(population: Population, scale: f64, version: Version) -> Self {
+        let mut world = Self::new(population, scale, version);
+        let ((), took) = timed(|| world.without_frame(Self::open_accounts));
         let risk = world.risk();
-        let wanted = population.positions_each * traders as f64;
+        let wanted = population.positions_each * world.crowd.population.traders as f64;
         assert!(risk.positions as f64 > 0.98 * wanted, "the venue refused the load");
         println!("{} positions loaded in {took:.2?}, {} MB", risk.positions, resident_megabytes());
         world.cut();
         world
+    }
+
+    fn without_frame(&mut self, work: impl FnOnce(&mut Self)) {
+        let frame = self.frame.take();
+        work(self);
+        self.frame = frame;
     }
 
     pub fn risk(&self) -> Risk {
@@ -250,19 +274,38 @@ impl World {
         self.blocks += 1;
         let (inbox, commands) =
             (std::mem::take(&mut self.inbox), std::mem::take(&mut self.commands));
-        let (mut context, commands) = (self.context(), Vec::from_iter(&commands));
-        let (outcomes, took) = timed(|| self.venue.execute(&mut context, &inbox, &commands));
+        if let Some(inputs) = &mut self.inputs {
+            let (millis, allowance) = (self.blocks as u64, self.allowance);
+            inputs.push(Input { millis, allowance, inbox: inbox.clone(), commands: commands.clone() });
+        }
+        let (mut context, listed) = (self.context(), Vec::from_iter(&commands));
+        let (outcomes, took) = timed(|| self.venue.execute(&mut context, &inbox, &listed));
         let Context { events, sent, work, .. } = context;
-        let all = (self.digest, &outcomes, &events, sent, work.matching, work.background);
+        let all = (self.digest, &outcomes, &events, &sent, work.matching, work.background);
         self.digest = table::hash_of(&encode(&all));
         events.iter().for_each(|event| self.learn(event));
-        for outcome in outcomes {
+        self.recent_events.truncate(BLOCKS_KEPT - 1);
+        self.recent_events.push_front(events);
+        for outcome in &outcomes {
             if let Ok(Done::Traded { results }) = outcome {
                 let is_refused = |it: &&_| matches!(it, InstructionResult::Refused { .. });
                 self.current.orders += results.len();
                 self.current.refused += results.iter().filter(is_refused).count();
             }
         }
+        let stamp = self.now();
+        if let Some(frame) = &mut self.frame {
+            self.current.frames.0.push(frame.run(stamp, commands, (outcomes, sent)));
+        }
+        took
+    }
+
+    /// Executes a block that another world has generated.
+    pub fn replay(&mut self, Input { millis, allowance, inbox, commands }: Input) -> Duration {
+        (self.blocks, self.allowance) = (millis as usize - 1, allowance);
+        (self.inbox, self.commands) = (inbox, commands);
+        let took = self.block();
+        self.current.blocks.0.push(took);
         took
     }
 
@@ -277,11 +320,12 @@ impl World {
                 let result = Message::SeizureResult { seizure: seizure.id, executed: true };
                 self.inbox.push((seizure.lien.ledger, result));
             }
+            _ if self.crowd.traders.is_empty() => {}
             _ => self.crowd.learn(event),
         }
     }
 
-    fn cut(&mut self) {
+    pub fn cut(&mut self) {
         self.cut_beside(0, |_| Duration::ZERO);
     }
 
@@ -304,7 +348,7 @@ impl World {
                 copying += took;
             }
         }
-        if self.version >= Version::V4 {
+        if !self.crowd.traders.is_empty() {
             let [hashes, records] = crate::recording::record(batches, self.venue.sources());
             self.current.hashes.0.push(hashes);
             self.current.records.0.push(records);
@@ -349,13 +393,21 @@ impl World {
 
     /// Runs `seconds` of traffic, and prints how long it took.
     pub fn phase(&mut self, name: &str, seconds: usize, traffic: Traffic, weather: Weather) {
+        let each_second = 1_000 / BLOCK_MILLIS.load(Relaxed);
+        self.phase_of(name, seconds, each_second, |it| it.busy_block(traffic, weather));
+    }
+
+    /// The same with any `block`.
+    pub fn phase_of(
+        &mut self,
+        name: &str,
+        seconds: usize,
+        each_second: usize,
+        mut block: impl FnMut(&mut Self) -> Duration,
+    ) {
         self.current = Timings::default();
         let helped = helpers_seconds();
-        for _ in 0..seconds {
-            self.cut_beside(1_000 / BLOCK_MILLIS.load(Relaxed), |it| {
-                it.busy_block(traffic, weather)
-            });
-        }
+        (0..seconds).for_each(|_| self.cut_beside(each_second, &mut block));
         self.current.helpers_seconds = helpers_seconds() - helped;
         self.current.print(name, seconds);
         self.finished.push(std::mem::take(&mut self.current));
@@ -380,7 +432,7 @@ impl World {
         let hurried = VenueTerms { settlement_interval: Span::seconds(1), ..usual.clone() };
         for terms in [hurried, usual] {
             self.operate(Operation::SetTerms { terms });
-            self.block();
+            self.without_frame(|it| _ = it.block());
         }
     }
 
