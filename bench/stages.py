@@ -4,9 +4,10 @@
     tidewater drill FILE --data DIR &
     bench/stages.py DIR SECONDS
 
-For the leader and one follower of the first two ledgers, it prints each stage's mean, p99 and
-maximum in milliseconds (the last two rounded up to a histogram bucket), and each kind of thread's
-cores and wake-ups a second. Then it prints the cores that each role used.
+For the leader and one follower of the first two ledgers, it prints each stage's median and p99 in
+milliseconds, rounded up to a histogram bucket. For each kind of thread it prints the cores used,
+the cores waited for, and the thousands of wake-ups a second. Then it prints each role's cores, in
+all and in the kernel.
 """
 
 import collections
@@ -46,19 +47,23 @@ def processes(folder: str) -> dict[str, pathlib.Path]:
             words = re.split("[\0=]", (process / "cmdline").read_text())
             if words[0].endswith("tidewater") and any(folder in word for word in words):
                 options = dict(itertools.pairwise(words))
-                role = options.get("--ledger", words[1])
+                role = options["--ledger"] if words[1] == "replica" else words[1]
                 found[f"{role} {options.get('--replica', process.name)}"] = process
     return found
 
 
 def threads(process: pathlib.Path) -> Tally:
-    """Seconds on a core, and times put on one, by thread name."""
+    """Seconds on a core, waiting for one and in the kernel, and wake-ups, by thread name."""
     used: Tally = collections.Counter()
     for thread in process.glob("task/*"):
         with contextlib.suppress(OSError):
-            name = (thread / "comm").read_text().strip()
-            nanoseconds, _, runs = map(int, (thread / "schedstat").read_text().split())
-            used.update({(name, "seconds"): nanoseconds / 1e9, (name, "runs"): runs})
+            name = re.sub(r"-\d+$", "-N", (thread / "comm").read_text().strip())
+            running, waiting, runs = map(int, (thread / "schedstat").read_text().split())
+            kernel_ticks = int((thread / "stat").read_text().rsplit(")", 1)[1].split()[12])
+            used[name, "seconds"] += running / 1e9
+            used[name, "waiting"] += waiting / 1e9
+            used[name, "kernel"] += kernel_ticks / 100
+            used[name, "runs"] += runs
     return used
 
 
@@ -68,15 +73,15 @@ def stage_times(metrics: Tally) -> Iterator[str]:
         if count := metrics[f"stage_seconds_count{{{label}}}"]:
             buckets = [name for name in metrics if "bucket" in name and label in name]
             bounds = {float(re.findall('le="(.*?)"', name)[0]): metrics[name] for name in buckets}
-            p99, most = (min(b for b, n in bounds.items() if n >= q * count) for q in (0.99, 1))
-            mean = metrics[f"stage_seconds_sum{{{label}}}"] / count
-            yield f"{stage} {mean * 1e3:.2f}/{p99 * 1e3:.1f}/{most * 1e3:.0f}"
+            p50, p99 = (min(b for b, n in bounds.items() if n >= q * count) for q in (0.5, 0.99))
+            yield f"{stage} {p50 * 1e3:.1f}/{p99 * 1e3:.0f}"
 
 
 def thread_use(used: Tally, seconds: float) -> Iterator[str]:
     for (name, unit), amount in used.most_common():
-        if unit == "seconds" and amount / seconds >= 0.02:
-            yield f"{name} {amount / seconds:.2f}/{used[name, 'runs'] / seconds:.0f}"
+        if unit == "seconds" and amount / seconds >= 0.04:
+            waiting, runs = used[name, "waiting"] / seconds, used[name, "runs"] / seconds
+            yield f"{name} {amount / seconds:.2f}/{waiting:.2f}/{runs / 1e3:.1f}"
 
 
 def main(folder: str, seconds: float) -> None:
@@ -104,8 +109,10 @@ def main(folder: str, seconds: float) -> None:
             print(" ", *thread_use(used.get(name, collections.Counter()), seconds))
     cores: Tally = collections.Counter()
     for name, counts in used.items():
-        cores[name.split()[0]] += sum(n for (_, unit), n in counts.items() if unit == "seconds")
-    print("cores:", *(f"{role} {total / seconds:.1f}" for role, total in cores.items()))
+        for (_, unit), amount in counts.items():
+            cores[name.split()[0], unit] += amount / seconds
+    roles = sorted({role for role, _ in cores})
+    print("cores:", *(f"{it} {cores[it, 'seconds']:.1f}/{cores[it, 'kernel']:.1f}" for it in roles))
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ use wire::{KEYS, LedgerId, QUORUM, ReplicaId, ReplicaStatus, Role, Span};
 
 use super::wiring::{InForce, Wiring, absent, paused};
 use super::{Ground, disks};
-use crate::measure::{NEVER, UsageMeter};
+use crate::measure::{NEVER, UsageMeter, stolen_time};
 use crate::report::Staged;
 use crate::scenario::{Disk, Event, Happening, Outage, Replicas, Scenario};
 use crate::{Error, Result};
@@ -159,6 +159,8 @@ impl Stage {
         let (mut meters, duration) =
             (BTreeMap::<String, UsageMeter>::new(), self.scenario.duration);
         let samples = duration.as_secs().clamp(4, 3_600) as u32;
+        sleep_until(start).await;
+        let stolen_before = stolen_time();
         for time in (0..=samples).map(|sample| duration * sample / samples) {
             sleep_until(start + time).await;
             meters.entry("drill".into()).or_default().sample(
@@ -173,8 +175,10 @@ impl Stage {
                 pid.inspect(|pid| meter.sample(*pid, Some(&data), time, duration));
             }
         }
-        self.staged.lock().usage =
-            meters.into_iter().map(|(name, it)| (name, it.usage())).collect();
+        let stolen = stolen_time().zip(stolen_before).map(|(now, then)| now.saturating_sub(then));
+        let mut staged = self.staged.lock();
+        staged.stolen_cores = stolen.map(|it| it.div_duration_f64(duration));
+        staged.usage = meters.into_iter().map(|(name, it)| (name, it.usage())).collect();
     }
 
     async fn play_event(&self, place: usize, event: &Event, start: Instant) -> Result<()> {

@@ -12,5 +12,5 @@ pub use lanes::{Hindrances, Link};
 pub use latencies::{Latencies, NEVER};
 pub use tally::{Count, SLOT, Tally, Wait, slot_of};
 pub use traces::{AtHome, Claimed, STAGES, Sighting, Trace, Traces};
-pub use usage::{Usage, UsageMeter};
+pub use usage::{Usage, UsageMeter, stolen_time};
 pub use watch::{Seen, Watch};

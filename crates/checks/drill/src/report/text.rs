@@ -85,8 +85,8 @@ impl Report {
         if !all.is_empty() {
             writeln!(
                 f,
-                "\n  {:<14}{:>8}{:>16}{:>12}{:>10}",
-                "processes", "cores", "most for one", "memory", "disk"
+                "\n  {:<14}{:>8}{:>16}{:>12}{:>10}{:>12}",
+                "processes", "cores", "most for one", "memory", "disk", "written"
             )?;
         }
         for group in all.chunk_by(|a, b| a.0 == b.0) {
@@ -97,7 +97,12 @@ impl Report {
             };
             let (name, memory, disk) =
                 (&group[0].0, peak(|it| it.memory_mb), peak(|it| it.disk_mb));
-            writeln!(f, "  {name:<14}{total:>8.2}{most:>10.2} cores{memory:>9} MB{disk:>7} MB")?;
+            let written: f64 = group.iter().map(|(_, usage)| usage.written_mb_per_s).sum();
+            write!(f, "  {name:<14}{total:>8.2}{most:>10.2} cores{memory:>9} MB{disk:>7} MB")?;
+            writeln!(f, "{written:>7.0} MB/s")?;
+        }
+        if let Some(stolen) = self.stolen_cores {
+            writeln!(f, "  {:<14}{stolen:>8.2}", "stolen by host")?;
         }
         Ok(())
     }
