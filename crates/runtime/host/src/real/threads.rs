@@ -2,7 +2,7 @@
 //!
 //! An idle thread sleeps at once, because spinning takes time from the other processes on a busy
 //! machine. The last to fall asleep is the first to be woken, so a few threads with warm caches do
-//! the work however many cores there are.
+//! the work however many cores there are. A pool has one more thread than it has ever needed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
@@ -68,19 +68,20 @@ struct Backlog {
     jobs: VecDeque<Job>,
     asleep: Vec<Thread>,
     closed: bool,
+    /// How many more threads may start.
+    unstarted: usize,
 }
 
 impl Queue {
     fn served_by(threads: usize, name: &str, niceness: i32) -> Self {
-        let backlog = Arc::<Mutex<Backlog>>::default();
-        for _ in 0..threads {
-            let backlog = backlog.clone();
-            spawn(name, move || {
-                // On Linux this is the thread's own. Without it the thread is only less polite.
-                _ = rustix::process::nice(niceness);
-                serve(&backlog);
-            });
-        }
+        let backlog =
+            Arc::new(Mutex::new(Backlog { unstarted: threads - 1, ..Backlog::default() }));
+        let theirs = backlog.clone();
+        spawn(name, move || {
+            // On Linux this is the thread's own. Without it the thread is only less polite.
+            _ = rustix::process::nice(niceness);
+            serve(&theirs);
+        });
         Self(backlog)
     }
 }
@@ -90,15 +91,24 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
     thread.expect("the system lets this process start a thread");
 }
 
-fn serve(backlog: &Mutex<Backlog>) {
-    let (own, mut backlog) = (thread::current(), backlog.lock());
+/// Each thread starts the next before its own first job, so all inherit the first one's niceness.
+fn serve(shared: &Arc<Mutex<Backlog>>) {
+    let (own, mut backlog) = (thread::current(), shared.lock());
+    let mut owes_thread = backlog.unstarted > 0;
     loop {
         if let Some(job) = backlog.jobs.pop_front() {
+            if std::mem::take(&mut owes_thread) {
+                backlog.unstarted -= 1;
+                let (name, theirs) = (own.name().unwrap_or_default(), shared.clone());
+                MutexGuard::unlocked(&mut backlog, || spawn(name, move || serve(&theirs)));
+            }
             MutexGuard::unlocked(&mut backlog, job);
         } else if backlog.closed {
             return;
         } else {
-            backlog.asleep.push(own.clone());
+            // One that has never worked is the last to be woken.
+            let place = if owes_thread { 0 } else { backlog.asleep.len() };
+            backlog.asleep.insert(place, own.clone());
             MutexGuard::unlocked(&mut backlog, thread::park);
             // A thread may also wake for no reason.
             backlog.asleep.retain(|thread| thread.id() != own.id());
@@ -122,4 +132,20 @@ impl Drop for Queue {
         backlog.closed = true;
         backlog.asleep.iter().for_each(Thread::unpark);
     }
+}
+
+#[test]
+fn a_pool_starts_threads_as_jobs_need_them_up_to_its_size() {
+    use std::sync::{Barrier, mpsc};
+
+    let pool = Queue::served_by(8, "test", 0);
+    let run_together = |jobs| {
+        let (barrier, (done, results)) = (Arc::new(Barrier::new(jobs)), mpsc::channel());
+        for (barrier, done) in std::iter::repeat_n((barrier, done), jobs) {
+            pool.execute(Box::new(move || _ = done.send(barrier.wait())));
+        }
+        assert_eq!(results.iter().count(), jobs);
+        pool.0.lock().unstarted
+    };
+    assert_eq!([3, 8].map(run_together), [4, 0]);
 }
