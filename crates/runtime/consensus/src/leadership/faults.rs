@@ -12,6 +12,8 @@ const MAJORITY: usize = SEATS / 2 + 1;
 /// A follower is clearly quicker if it is this many times as quick. Leading makes a machine up to
 /// twice as slow, as its threads come to share cores.
 pub(super) const CLEARLY: u32 = 3;
+/// A busy leader sheds orders that its followers had time for, so it may execute only this many times slower.
+const SLOWDOWN_MAX: f64 = 1.5;
 /// A leader's answers may also take this many microseconds more, since it has more to do. As in any
 /// queue, that is divided by the part of the time for which its thread is idle.
 const ANSWER_SLACK: f64 = 15_000.0;
@@ -96,6 +98,8 @@ impl Reading {
 pub(super) struct Round {
     pub seat: Seat,
     pub silence: Duration,
+    /// The last [`Round::slowdown_beside_predecessor`] of this term, or 1.
+    pub cost_of_leading: f64,
     pub before: Reading,
     /// Of a few rounds ago.
     pub earlier: (Reading, Survey),
@@ -249,21 +253,30 @@ impl Round {
         !follower.is_appending || self.now.has_synced[usize::from(seat)]
     }
 
-    /// Whether the leader's execution is at least half busy, and `follower` clearly quicker at it even
-    /// on one thread. A leader has fewer cores to spare, and so would its successor.
+    /// Whether the leader takes clearly longer to execute than `follower`, beyond what leading costs.
     fn executes_quicker(&self, seat: Seat, follower: &Health) -> bool {
-        let spent =
-            |before: Option<Vitals>, now: Option<Vitals>, time: fn(Vitals) -> Option<u64>| {
-                let entries = now?.executed.checked_sub(before?.executed)?;
-                let micros = time(now?)?.checked_sub(time(before?)?)?;
-                Some((Duration::from_micros(micros), micros.checked_div(entries)?))
-            };
-        let (then, earlier) = (&self.earlier.0, self.earlier_health(seat).and_then(|it| it.vitals));
-        let own = spent(then.own.vitals, self.now.own.vitals, |it| it.execution_micros);
-        let both = own.zip(spent(earlier, follower.vitals, |it| it.thread_micros));
-        both.is_some_and(|((busy, own), (_, theirs))| {
-            2 * busy >= self.now.at - then.at && own / u64::from(CLEARLY) > theirs
-        })
+        let allowed = (SLOWDOWN_MAX * self.cost_of_leading.max(1.0)).min(CLEARLY.into());
+        self.slowdown(seat, follower).is_some_and(|it| it > allowed)
+    }
+
+    /// How many times slower the leader is than the one that has just given way to it. If that one has
+    /// become quick as a follower, it is leading that slows a machine, and a handover gains nothing.
+    pub fn slowdown_beside_predecessor(&self) -> Option<f64> {
+        let (seat, predecessor) = self.followers().find(|(_, it)| it.sits_out)?;
+        self.slowdown(*seat, predecessor)
+    }
+
+    /// The leader's time to execute an entry over `follower`'s, if that keeps the leader half busy.
+    fn slowdown(&self, seat: Seat, follower: &Health) -> Option<f64> {
+        let spent = |before: Vitals, now: Vitals| {
+            let entries = now.executed.checked_sub(before.executed)?;
+            let micros = now.execution_micros?.checked_sub(before.execution_micros?)?;
+            Some((Duration::from_micros(micros), micros.checked_div(entries)? as f64))
+        };
+        let then = &self.earlier.0;
+        let (busy, own) = spent(then.own.vitals?, self.now.own.vitals?)?;
+        let (_, theirs) = spent(self.earlier_health(seat)?.vitals?, follower.vitals?)?;
+        (2 * busy >= self.now.at - then.at).then_some(own / theirs)
     }
 
     /// Whether the leader's whole process stands still for a third of the time, and `follower`'s for

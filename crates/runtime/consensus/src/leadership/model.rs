@@ -29,8 +29,8 @@ enum Ailment {
     Latency(u64),
     /// It can send each peer only half of the load.
     Uplink,
-    /// Each entry takes ten times as long to execute.
-    Processor,
+    /// Each entry takes this many times as long to execute.
+    Processor(u64),
     ExecutionHangs {
         since: u64,
     },
@@ -56,6 +56,7 @@ struct Replica {
     term: u64,
     won: Option<u64>,
     usage: Usage,
+    execution_micros: u64,
     /// The pre-votes and the votes that it has been granted since it last asked.
     grants: [usize; 2],
     /// By time of arrival: each message's sender and term.
@@ -71,6 +72,8 @@ struct Group {
     entry_gap: u64,
     /// The percentage of its thread that leading takes, and the queue that whoever leads then has.
     load: (u64, u64),
+    /// What an entry takes to execute on a follower, and on whoever leads.
+    entry_micros: [u64; 2],
     is_cut: [[bool; SEATS]; SEATS],
     replicas: [Replica; SEATS],
     step_downs: Vec<Fault>,
@@ -83,12 +86,23 @@ impl Group {
         let replicas = std::array::from_fn(|seat| {
             let mut machine = Leadership::new(seat as Seat, ms(SILENCE), random.clone(), origin);
             machine.hear(origin, ms(0), Event::Started { began: origin });
-            let (ailment, term, won, usage, grants, inbox) = Default::default();
-            Replica { machine, ailment, term, won, usage, grants, inbox }
+            let (ailment, term, won, usage, execution_micros, grants, inbox) = Default::default();
+            Replica { machine, ailment, term, won, usage, execution_micros, grants, inbox }
         });
         let ((now, load, is_cut, step_downs), delay, entry_gap) = (Default::default(), 1, 1);
-        let mut group =
-            Self { random, origin, now, delay, entry_gap, load, is_cut, replicas, step_downs };
+        let entry_micros = [100; 2];
+        let mut group = Self {
+            random,
+            origin,
+            now,
+            delay,
+            entry_gap,
+            load,
+            entry_micros,
+            is_cut,
+            replicas,
+            step_downs,
+        };
         group.pass(group.random.range(2_000..4_000));
         group
     }
@@ -111,6 +125,9 @@ impl Group {
 
     fn tick(&mut self, seat: usize) {
         let Replica { ailment, won, .. } = self.replicas[seat];
+        let times = if let Some(Ailment::Processor(times)) = ailment { times } else { 1 };
+        self.replicas[seat].execution_micros +=
+            times * self.entry_micros[usize::from(won.is_some())] / self.entry_gap;
         let usage = &mut self.replicas[seat].usage;
         if matches!(ailment, Some(Ailment::Quota(part)) if self.now % 100 >= part) {
             // A thread that is stopped in the middle of a task seems busy.
@@ -265,15 +282,13 @@ impl Group {
             Some(Ailment::ExecutionHangs { since }) => since,
             _ => self.delivered(leader),
         };
-        let micros = executed * if ailment == Some(Ailment::Processor) { 1_000 } else { 100 };
         Vitals {
             executed,
             certified: executed,
             backlog_percent: if ailment == Some(Ailment::RecordsHang) { 100 } else { 1 },
             misses_leader: self.replicas[leader].ailment == Some(Ailment::ClientPort)
                 && ailment.is_none(),
-            execution_micros: Some(micros),
-            thread_micros: Some(micros),
+            execution_micros: Some(self.replicas[seat].execution_micros),
         }
     }
 
@@ -305,7 +320,7 @@ fn for_ailments(check: impl Fn(Group, Ailment, Fault, String)) {
         let (ailment, fault) = [
             (Ailment::Quota(group.random.range(5..21)), Fault::Speed),
             (Ailment::Uplink, Fault::Uplink),
-            (Ailment::Processor, Fault::Speed),
+            (Ailment::Processor(10), Fault::Speed),
             (Ailment::ExecutionHangs { since: group.now }, Fault::Execution),
             (Ailment::RecordsHang, Fault::Execution),
             (Ailment::ClientPort, Fault::Access),
@@ -339,6 +354,36 @@ fn a_leader_whose_thread_is_full_of_the_work_of_leading_stays_until_it_is_thrott
         group.pass(3_000);
         assert!(group.leader().is_some_and(|it| it != busy), "seed {seed}");
         group.pass(20_000);
+        assert_eq!(group.step_downs, [Fault::Speed], "seed {seed}");
+    }
+}
+
+#[test]
+fn each_busy_leader_that_comes_to_execute_twice_as_slowly_as_its_followers_is_replaced() {
+    for seed in 0..10 {
+        let mut group = Group::new(seed);
+        group.entry_micros = [350, 400];
+        for handovers in 1..=2 {
+            let slow = group.leader().unwrap();
+            group.replicas[slow].ailment = Some(Ailment::Processor(2));
+            group.pass(3_000);
+            assert!(group.leader().is_some_and(|it| it != slow), "seed {seed}");
+            group.replicas[slow].ailment = None;
+            group.pass(70_000);
+            assert_eq!(group.step_downs, vec![Fault::Speed; handovers], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn equal_machines_that_leading_slows_hand_over_at_most_once() {
+    for seed in 0..4 {
+        let mut group = Group::new(seed);
+        let usual = [500, 600, 700, 850][seed as usize];
+        for _ in 0..100 {
+            group.entry_micros = [350, usual + group.random.range(0..100)];
+            group.pass(4_000);
+        }
         assert_eq!(group.step_downs, [Fault::Speed], "seed {seed}");
     }
 }

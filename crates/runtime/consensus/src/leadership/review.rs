@@ -46,6 +46,8 @@ pub(super) struct Review {
     followers: [Follower; SEATS],
     /// The bytes that all followers together have acknowledged.
     delivered: u64,
+    /// See [`Round::cost_of_leading`].
+    cost_of_leading: f64,
 }
 
 enum Phase {
@@ -88,6 +90,7 @@ impl Review {
             streaks: vec![],
             followers: [Follower { probe_due: Some(now + TEST_GAP), ..Follower::default() }; SEATS],
             delivered: 0,
+            cost_of_leading: 1.0,
         }
     }
 
@@ -136,8 +139,11 @@ impl Review {
                 self.past.rotate_right(1);
                 let earlier =
                     std::mem::replace(&mut self.past[0], (reading.clone(), survey.clone()));
-                let (seat, silence) = (self.seat, self.silence);
-                let round = Round { seat, silence, before, earlier, now: reading, survey };
+                let Self { seat, silence, cost_of_leading, .. } = *self;
+                let round =
+                    Round { seat, silence, cost_of_leading, before, earlier, now: reading, survey };
+                self.cost_of_leading =
+                    round.slowdown_beside_predecessor().unwrap_or(cost_of_leading);
                 if !seen.may_propose
                     && now >= self.began + silence
                     && let Some(successor) = successor(round.rivals(Fault::Behind))

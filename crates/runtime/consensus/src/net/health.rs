@@ -20,12 +20,10 @@ pub struct Vitals {
     /// port for them either.
     #[borsh(serialize_with = "write_twice", deserialize_with = "read_second")]
     pub misses_leader: bool,
-    /// The time that it has spent on executing blocks.
+    /// The time that it has spent on executing blocks, by the clock. 0.4.0 reports more, since it
+    /// multiplies each block's time by its threads.
     #[borsh(skip)]
     pub execution_micros: Option<u64>,
-    /// The same, times the threads that each block had. One thread would have taken no longer.
-    #[borsh(skip)]
-    pub thread_micros: Option<u64>,
 }
 
 impl Vitals {
@@ -71,21 +69,21 @@ pub(crate) struct Health {
 /// The parts of a [`Health`] that its own encoding leaves out.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Timings {
-    thread_micros: Option<u64>,
+    execution_micros: Option<u64>,
     round_trip_micros: [Option<u32>; SEATS],
     stalled_micros: Option<u64>,
 }
 
 impl Health {
     pub fn timings(&self) -> Timings {
-        let thread_micros = self.vitals.and_then(|it| it.thread_micros);
+        let execution_micros = self.vitals.and_then(|it| it.execution_micros);
         let Self { round_trip_micros, stalled_micros, .. } = *self;
-        Timings { thread_micros, round_trip_micros, stalled_micros }
+        Timings { execution_micros, round_trip_micros, stalled_micros }
     }
 
     pub fn with(self, timings: Timings) -> Self {
-        let Timings { thread_micros, round_trip_micros, stalled_micros } = timings;
-        let vitals = self.vitals.map(|it| Vitals { thread_micros, ..it });
+        let Timings { execution_micros, round_trip_micros, stalled_micros } = timings;
+        let vitals = self.vitals.map(|it| Vitals { execution_micros, ..it });
         Self { vitals, round_trip_micros, stalled_micros, ..self }
     }
 
