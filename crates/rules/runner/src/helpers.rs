@@ -37,8 +37,6 @@ pub(crate) struct Signals {
 struct Seat {
     thread: OnceLock<Thread>,
     is_asleep: AtomicBool,
-    /// How long it has been awake in all, up to its last call.
-    awake_nanos: AtomicU64,
 }
 
 impl Helpers {
@@ -52,11 +50,6 @@ impl Helpers {
     pub fn call(&self) {
         self.signals.calls.fetch_add(1, SeqCst);
         self.wake_after(0);
-    }
-
-    /// How long they have been awake in all.
-    pub fn awake(&self) -> Duration {
-        Duration::from_nanos(self.seats.iter().map(|seat| seat.awake_nanos.load(Relaxed)).sum())
     }
 
     pub fn stop(&self) {
@@ -98,11 +91,6 @@ impl Helpers {
     /// Takes the pool's jobs until there has been no call for a while.
     fn spin(&self, number: usize, calls: &mut usize) {
         let (signals, mut last_call) = (&self.signals, Instant::now());
-        let count_since = |then: Instant| {
-            let now = Instant::now();
-            self.seats[number].awake_nanos.fetch_add((now - then).as_nanos() as u64, Relaxed);
-            now
-        };
         loop {
             let newest = signals.calls.load(SeqCst);
             let is_called = std::mem::replace(calls, newest) != newest;
@@ -116,13 +104,12 @@ impl Helpers {
                 {
                     std::hint::spin_loop();
                 }
-                last_call = count_since(last_call);
+                last_call = Instant::now();
             }
             if last_call.elapsed() > Duration::from_micros(signals.spin_micros.load(Relaxed)) {
                 break;
             }
             (0..8).for_each(|_| std::hint::spin_loop());
         }
-        count_since(last_call);
     }
 }

@@ -13,12 +13,9 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
-use crate::contention::Contention;
-use crate::controls::Controls;
-use crate::crowding::Crowding;
-use crate::demand::Demand;
 use crate::helpers::Helpers;
-use crate::load::Load;
+use crate::neighbours::Neighbours;
+use crate::policy::{Alone, Policy, free_cores, threads_for};
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 6;
@@ -38,18 +35,18 @@ pub struct Threads {
     pool: ThreadPool,
     helpers: Arc<Helpers>,
     /// Only the caller takes this lock.
-    policy: Mutex<Policy>,
+    state: Mutex<State>,
     started: Instant,
 }
 
-#[derive(Debug)]
-struct Policy {
-    demand: Demand,
-    load: Load,
-    contention: Contention,
-    crowding: Crowding,
-    controls: Controls,
+#[derive(Debug, Default)]
+struct State {
+    policy: Policy,
+    /// How many processors it shares with those.
+    neighbours: Option<(usize, Neighbours)>,
     block: Option<Block>,
+    /// Of the current block, or the last.
+    alone: Option<Alone>,
 }
 
 /// The block that is running on the caller's thread.
@@ -58,15 +55,15 @@ struct Block {
     /// Since the threads started.
     began: Duration,
     steps: u32,
-    is_large: bool,
-    threads_max: usize,
+    cores: usize,
 }
 
-/// A task, and then its result and how long it took.
-type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<(R, Duration)>)>>;
+/// A task, and then its result.
+type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<R>)>>;
 
 impl Threads {
-    /// Starts `count - 1` helpers for the calling thread, which can do this only once.
+    /// Starts `count - 1` helpers for the calling thread, which can do this only once. Each is taken
+    /// to have a core.
     pub fn start(count: usize) -> io::Result<Self> {
         let helpers = Arc::new(Helpers::new(count.max(1)));
         let builder = ThreadPoolBuilder::new().num_threads(count.max(1)).use_current_thread();
@@ -77,16 +74,17 @@ impl Threads {
                 theirs.serve(thread.index());
             }
         });
-        let crowding = Crowding::new(count.max(1));
-        let policy = Policy {
-            demand: Demand::default(),
-            load: Load::default(),
-            contention: Contention::default(),
-            crowding,
-            controls: Controls::default(),
-            block: None,
-        };
-        Ok(Self { pool, helpers, policy: policy.into(), started: Instant::now() })
+        Ok(Self { pool, helpers, state: Mutex::default(), started: Instant::now() })
+    }
+
+    /// Uses only the cores that other processes leave among so many `processors`.
+    pub(crate) fn sharing(mut self, processors: usize) -> Self {
+        self.state.get_mut().neighbours = Some((processors, Neighbours::default()));
+        self
+    }
+
+    pub(crate) fn alone(&self) -> Option<Alone> {
+        self.state.lock().alone
     }
 
     pub(crate) fn in_use(&self) -> usize {
@@ -105,20 +103,17 @@ impl Threads {
         if !self.is_caller() {
             return self.helpers.signals.in_use.store(1, Relaxed);
         }
-        let (policy, steps) = (&mut *self.policy.lock(), steps.try_into().unwrap_or(u32::MAX));
+        let (state, steps) = (&mut *self.state.lock(), steps.try_into().unwrap_or(u32::MAX));
         let began = self.started.elapsed();
-        let needs_help = policy.load.add(began, gap, policy.demand.work(steps));
-        let cores = policy.contention.threads(began, || self.helpers.awake());
-        let wanted = if needs_help { policy.demand.of_block(steps).min(cores) } else { 1 };
-        let threads_max = if policy.controls.allow_help(began) { cores } else { 1 };
-        policy.block = Some(Block { began, steps, is_large: wanted > 1, threads_max });
-        self.ask_for(wanted.min(threads_max), &mut policy.crowding);
+        let free =
+            state.neighbours.as_mut().map(|(all, it)| free_cores(*all, it.processors(began)));
+        let cores = free.unwrap_or(usize::MAX).min(self.pool.current_num_threads());
+        let threads = state.policy.begin_block(began, gap, steps, cores);
+        (state.block, state.alone) = (Some(Block { began, steps, cores }), threads.err());
+        self.use_threads(threads.unwrap_or(1));
     }
 
-    /// Uses as many of the `wanted` threads as there are cores for.
-    fn ask_for(&self, wanted: usize, crowding: &mut Crowding) {
-        let count =
-            if wanted > 1 { wanted.min(crowding.allowed(self.started.elapsed())) } else { 1 };
+    fn use_threads(&self, count: usize) {
         self.helpers.signals.in_use.store(count, Relaxed);
         if count > 1 {
             self.helpers.signals.spin_micros.store(SPIN_MAX.as_micros() as u64, Relaxed);
@@ -127,14 +122,11 @@ impl Threads {
     }
 
     pub(crate) fn end_block(&self) {
-        let policy = &mut *self.policy.lock();
-        let Some(Block { began, steps, is_large, .. }) = policy.block.take() else { return };
-        let (took, was_helped) = (self.started.elapsed() - began, self.in_use() > 1);
-        if !was_helped {
-            policy.demand.learn(steps, took);
-        }
-        if is_large {
-            policy.controls.note(began, was_helped, took / steps);
+        let state = &mut *self.state.lock();
+        let Some(Block { began, steps, .. }) = state.block.take() else { return };
+        let took = self.started.elapsed() - began;
+        if self.in_use() == 1 {
+            state.policy.learn(steps, took);
         }
         let spin = (took / SPIN_DIVISOR).min(SPIN_MAX);
         self.helpers.signals.spin_micros.store(spin.as_micros() as u64, Relaxed);
@@ -142,11 +134,14 @@ impl Threads {
 
     /// A phase may be worth more threads than its block seemed to be, as after a jump in prices.
     pub(crate) fn shards(&self, steps: usize) -> usize {
-        let wanted = Demand::of(Duration::from_micros(steps as u64));
-        if steps >= LARGE_PHASE_STEPS && wanted > self.in_use() && self.is_caller() {
-            let policy = &mut *self.policy.lock();
-            if let Some(block) = &policy.block {
-                self.ask_for(wanted.min(block.threads_max), &mut policy.crowding);
+        if steps >= LARGE_PHASE_STEPS && self.is_caller() {
+            let state = &mut *self.state.lock();
+            if let Some(block) = &state.block
+                && let Ok(threads) = threads_for(Duration::from_micros(steps as u64), block.cores)
+                && threads > self.in_use()
+            {
+                state.alone = None;
+                self.use_threads(threads);
             }
         }
         let (threads, most) = (self.in_use(), steps / SHARD_STEPS_MIN);
@@ -181,17 +176,11 @@ impl Threads {
             tasks.into_iter().map(|task| Mutex::new((Some(task), None)).into()).collect();
         let do_job = |place: usize| {
             let (task, result) = &mut *jobs[place].lock();
-            let start = Instant::now();
-            *result = task.take().map(|task| (work(task), start.elapsed()));
+            *result = task.take().map(&work);
         };
-        let (threads, start) = (self.in_use(), Instant::now());
-        Phase::new(threads, jobs.len(), &do_job).run(&self.helpers);
-        let (helpers, took) = (threads.min(jobs.len()) - 1, start.elapsed());
+        Phase::new(self.in_use(), jobs.len(), &do_job).run(&self.helpers);
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
-        let (results, times): (_, Vec<Duration>) =
-            results.map(|it| it.expect("every task has run")).unzip();
-        self.policy.lock().crowding.note(helpers, took, times.into_iter().sum());
-        results
+        results.map(|it| it.expect("every task has run")).collect()
     }
 }
 

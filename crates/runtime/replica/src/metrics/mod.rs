@@ -42,7 +42,8 @@ pub struct Metrics {
     stages: Vec<Histogram>,
     refusals: ByCode,
     pub blocks: Counter,
-    pub block_threads: Counter,
+    block_threads: Counter,
+    blocks_alone: ByCode,
     pub commands: Counter,
     pub proofs: Counter,
     pub messages: Counter,
@@ -89,6 +90,11 @@ impl Metrics {
                 add,
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
+            ),
+            blocks_alone: metric(
+                add,
+                "blocks_alone",
+                "Blocks executed on one thread, by reason: `light_load`, `small_block` or `no_free_cores`",
             ),
             commands: metric(add, "commands", "Commands executed"),
             proofs: metric(add, "proofs", "Proofs executed"),
@@ -167,6 +173,11 @@ impl Metrics {
     /// Records a stage that ran between two readings of the boot-time clock.
     pub fn time(&self, stage: Stage, from: u64, to: u64) {
         self.stages[stage as usize].observe(to.saturating_sub(from) as f64 / 1e6);
+    }
+
+    pub fn count_threads(&self, (threads, alone): (u64, Option<runner::Alone>)) {
+        self.block_threads.inc_by(threads);
+        alone.inspect(|it| _ = self.blocks_alone.get_or_create(&[("reason", it.name())]).inc());
     }
 
     pub fn refused(&self, refusal: &Refusal) {
