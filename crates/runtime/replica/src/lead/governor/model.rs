@@ -247,6 +247,19 @@ fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liqu
 }
 
 #[test]
+fn liquidation_fills_the_time_that_orders_leave_and_builds_no_queue() {
+    for_seeds(|mut setup| {
+        (setup.loads, setup.pressure) = ([Load::Idle; CLASSES], 0.0);
+        setup.loads[Class::Background as usize] = Load::Endless;
+        setup.loads[Class::Orders as usize] = Load::Light(TICK);
+        let outcome = setup.run();
+        assert!((72..=85).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        assert!(outcome.longest_block <= 3_000, "{setup:?} {outcome:?}");
+        assert!(outcome.block_waits.iter().all(|it| *it <= 100), "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
 fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
     for_seeds(|setup| {
         let outcome = setup.run();
