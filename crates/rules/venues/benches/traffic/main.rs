@@ -59,14 +59,20 @@ fn main() -> Result<(), String> {
                 let millis = millis.parse().ok().filter(|it| [1, 2, 4, 5, 10].contains(it));
                 world::BLOCK_MILLIS.store(millis.ok_or("ms is 1, 2, 4, 5 or 10")?, Relaxed);
             }
-            (named, _) if let Some(path) = named.strip_prefix("save=") => saved = Some(path.to_owned()),
-            (named, _) if let Some(path) = named.strip_prefix("replay=") => replayed = Some(path.to_owned()),
+            (named, _) if let Some(path) = named.strip_prefix("save=") => {
+                saved = Some(path.to_owned())
+            }
+            (named, _) if let Some(path) = named.strip_prefix("replay=") => {
+                replayed = Some(path.to_owned())
+            }
             (_, Ok(number @ 0.001..=10.0)) => scale = number,
             _ => return Err(format!("{argument} is no scenario, and no scale from 0.001 to 10")),
         }
     }
     match (saved, replayed) {
-        (Some(path), _) => replay::save(&path, scale, version).map_err(|it| format!("{path}: {it}"))?,
+        (Some(path), _) => {
+            replay::save(&path, scale, version).map_err(|it| format!("{path}: {it}"))?
+        }
         (_, Some(path)) => replay::run(&path).map_err(|it| format!("{path}: {it}"))?,
         (None, None) => scenario(scale, version),
     }

@@ -276,7 +276,12 @@ impl World {
             (std::mem::take(&mut self.inbox), std::mem::take(&mut self.commands));
         if let Some(inputs) = &mut self.inputs {
             let (millis, allowance) = (self.blocks as u64, self.allowance);
-            inputs.push(Input { millis, allowance, inbox: inbox.clone(), commands: commands.clone() });
+            inputs.push(Input {
+                millis,
+                allowance,
+                inbox: inbox.clone(),
+                commands: commands.clone(),
+            });
         }
         let (mut context, listed) = (self.context(), Vec::from_iter(&commands));
         let (outcomes, took) = timed(|| self.venue.execute(&mut context, &inbox, &listed));
