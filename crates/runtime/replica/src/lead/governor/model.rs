@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use host::Random;
-use ledger::Work;
+use ledger::{Arrears, Work};
 use strum::VariantArray;
 use wire::Stamp;
 
@@ -384,7 +384,8 @@ fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that
         let background =
             governor.cut(Demand::default(), Stamp(block * 1_000), block * 1_000, |_| None);
         governor.committed(block * 1_000);
-        let work = Work { background, ..Work::default() };
+        // In a pause it is not paced.
+        let work = Work { background, arrears: Arrears::Pause, ..Work::default() };
         governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
         background
     });
