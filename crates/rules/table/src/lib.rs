@@ -43,7 +43,7 @@ pub use listed::{Listed, shell, trial};
 pub use load::{in_parallel, load, require};
 pub use lookup::{Lookup, Scattered, Spread, Value};
 pub use map::{Map, MapIndex};
-pub use prefetch::{prefetch, prefetch_start};
+pub use prefetch::{prefetch, prefetch_line, prefetch_start};
 pub use short::Short;
 pub use table::{Row, Table};
 pub use unordered::{RowHint, Unordered};

@@ -23,7 +23,8 @@ pub fn prefetch_start<T>(value: &T) {
     prefetch_line(value);
 }
 
+/// The same for the line at any `address`, which need not be valid.
 #[inline]
-fn prefetch_line<T>(address: *const T) {
+pub fn prefetch_line<T>(address: *const T) {
     branches::prefetch_read_data::<T, 0>(address);
 }

@@ -158,7 +158,8 @@ impl AccountMut<'_> {
         let Some(dust) = position.funding_dust(listed) else { return };
         self.totals.add_funding_dust(market, dust);
         let accrued = position.take_funding(listed);
-        self.account.set_position(position, &self.shared.listings);
+        let listings = &self.shared.listings;
+        self.account.change_stake(&listings[position.market], Some(position), &[], listings);
         self.neutral().move_cash(context, accrued, CashReason::Funding { market });
     }
 }

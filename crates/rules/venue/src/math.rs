@@ -23,7 +23,40 @@ pub(crate) fn mul_div_floor(a: i128, b: i128, c: i128) -> i128 {
 #[inline]
 fn floor_div(product: i128, c: i128) -> i128 {
     let sign = product >> 127;
-    sign ^ ((sign ^ product).cast_unsigned() / c.cast_unsigned()).cast_signed()
+    let (above, below) = ((sign ^ product).cast_unsigned(), c.cast_unsigned());
+    let is_narrow = (above | below) >> u64::BITS == 0;
+    sign ^ if is_narrow {
+        (above as u64 / below as u64).into()
+    } else {
+        (above / below).cast_signed()
+    }
+}
+
+/// `value` ÷ a positive `count`, rounded toward zero.
+#[inline]
+pub(crate) fn divide(value: Usd, count: usize) -> Usd {
+    Usd(i64::try_from(value.0)
+        .map_or_else(|_| value.0 / count as i128, |it| (it / count as i64).into()))
+}
+
+/// A value of this many bits, which is about $560 million, can be scaled by any rate in [`narrow_floor`].
+pub(crate) const NARROW_BITS: u32 = 49;
+
+/// `a` × `b` ÷ a million, for a product that the caller knows to be under 2⁶⁹. A million is 2⁶ × 5⁶.
+#[inline(always)]
+pub(crate) fn narrow_floor(a: u64, b: u64) -> u64 {
+    narrow_quotient(u128::from(a) * u128::from(b))
+}
+
+#[inline(always)]
+pub(crate) fn narrow_ceil(a: u64, b: u64) -> u64 {
+    narrow_quotient((u128::from(a) * u128::from(b)).wrapping_add(MICRO as u128 - 1))
+}
+
+#[inline(always)]
+fn narrow_quotient(product: u128) -> u64 {
+    debug_assert_eq!(product >> 70, 0);
+    (product >> 6) as u64 / const { 5_u64.pow(6) }
 }
 
 /// What [`mul_div_floor`] drops, out of `c`, which must be below 2⁶³.

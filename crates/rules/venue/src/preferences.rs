@@ -11,6 +11,7 @@ use wire::{
 use crate::parts::Treasury;
 use crate::scopes::{AccountMut, Custody};
 use crate::state::stake::Exposure;
+use crate::state::stake::Quote;
 use crate::trading::agents::no_account;
 use crate::trading::deposits::check_deposit;
 
@@ -65,7 +66,9 @@ impl AccountMut<'_> {
             check_deposit(count, self.current_standing().accepted_solvency())?;
         }
         let quote = self.account.quote(market).with_chosen_margin(Some(rate));
-        let extra = self.account.extra_reserve(&quote, listings);
+        let reserved =
+            |it: Quote| it.reserved(self.account.net(it.market).size, &listings[it.market]);
+        let extra = reserved(quote) - reserved(self.account.quote(quote.market));
         if extra <= Usd::ZERO {
             return Ok(());
         }

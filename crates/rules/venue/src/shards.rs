@@ -21,6 +21,11 @@ use crate::warm::ahead;
 /// Judging this many accounts takes about as long as fetching a row from memory.
 pub(crate) const ACCOUNTS_AHEAD: usize = 3;
 
+/// Few blocks have more events than this for each step, so their list seldom moves.
+const EVENTS_PER_STEP: usize = 5;
+/// About 10 MB.
+const EVENTS_RESERVED_MAX: usize = 1 << 16;
+
 /// A piece of work for one account.
 pub(crate) trait ForAccount: Send {
     fn account(&self) -> AccountId;
@@ -72,19 +77,20 @@ pub(crate) struct Shard<'a, 'rows> {
 }
 
 impl Venue {
-    /// Tells the runner about how many steps the block will take.
+    /// Tells the runner about how many steps the block will take, and makes room for their events.
     pub(crate) fn expect_work(
         &self,
-        context: &Context,
+        context: &mut Context,
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) {
+        let asked: usize = commands.iter().map(|command| command.action.steps()).sum();
+        let background = if self.allowance.is_behind() { context.allowance as usize } else { 0 };
+        let steps = asked + inbox.len() + background;
+        context.events.reserve(EVENTS_RESERVED_MAX.min(steps * EVENTS_PER_STEP));
         if context.runner.may_split() {
-            let asked: usize = commands.iter().map(|command| command.action.steps()).sum();
-            let background =
-                if self.allowance.is_behind() { context.allowance as usize } else { 0 };
             let gap = Duration::from_micros(context.block.stamp.since(self.shared.now).0);
-            context.runner.begin_block(asked + inbox.len() + background, gap);
+            context.runner.begin_block(steps, gap);
         }
     }
 }

@@ -12,17 +12,8 @@ const VERSION_MARKER: [u8; 8] = [u8::MAX; 8];
 
 impl BorshSerialize for Venue {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self {
-            shared,
-            traders,
-            books,
-            treasury,
-            reporting,
-            sweep,
-            allowance,
-            events: _,
-            scratch: _,
-        } = self;
+        let Self { shared, traders, books, treasury, reporting, sweep, allowance, scratch: _ } =
+            self;
         (VERSION_MARKER, Version::V6).serialize(writer)?;
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
         shared.links.overtimes.serialize(writer)?;
@@ -40,9 +31,9 @@ impl BorshDeserialize for Venue {
         table::require(marker == VERSION_MARKER, "the venue's state names no version")?;
         let (shared, traders, books, treasury, reporting, sweep, allowance) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (events, scratch) = Default::default();
+        let scratch = Default::default();
         let mut venue =
-            Self { shared, traders, books, treasury, reporting, sweep, allowance, events, scratch };
+            Self { shared, traders, books, treasury, reporting, sweep, allowance, scratch };
         venue.shared.links.overtimes = BorshDeserialize::deserialize_reader(reader)?;
         venue.shared.keeps_lapsed_on = BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =

@@ -4,8 +4,8 @@ use std::{io, thread};
 
 use ledger::{Context, Listed, Reading, Rules, Uncounted};
 use wire::{
-    Action, Command, Deployment, Downtime, Event, Key, LedgerId, Message, Outcome, Pause, Query,
-    Refusal, Span, Stamp, View,
+    Action, Command, Deployment, Downtime, Key, LedgerId, Message, Outcome, Pause, Query, Refusal,
+    Span, Stamp, View,
 };
 
 use crate::budget::{Allowance, Task};
@@ -22,9 +22,6 @@ use crate::state::totals::AssetTotals;
 use crate::trading::rounds::Pending;
 use crate::trading::scratch::Scratch;
 
-/// The most room that is kept for the next block's events, which is about 10 MB.
-const EVENTS_KEPT_MAX: usize = 1 << 16;
-
 /// The venue's whole state. All but its tables is cheap to clone.
 #[derive(Clone)]
 pub struct Venue {
@@ -35,9 +32,6 @@ pub struct Venue {
     pub(crate) reporting: Reporting,
     pub(crate) sweep: Sweep,
     pub(crate) allowance: Allowance,
-    /// Room for a block's events, which stays in the cache. They are then copied to a list of just
-    /// their size, since feeds keep it.
-    pub(crate) events: Vec<Event>,
     pub(crate) scratch: Scratch,
 }
 
@@ -53,7 +47,6 @@ impl Rules for Venue {
             reporting: Reporting::default(),
             sweep: Sweep::default(),
             allowance: Allowance::default(),
-            events: vec![],
             scratch: Scratch::default(),
         };
         venue.grow_links();
@@ -68,8 +61,6 @@ impl Rules for Venue {
         commands: &[&Command],
     ) -> Vec<Outcome> {
         self.expect_work(context, inbox, commands);
-        self.events.append(&mut context.events);
-        std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
         let elapsed = self.advance(context);
@@ -106,9 +97,8 @@ impl Rules for Venue {
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
         context.runner.end_block();
-        let events = context.events.split_off(0);
-        self.events = std::mem::replace(&mut context.events, events);
-        self.events.shrink_to(EVENTS_KEPT_MAX);
+        // Feeds keep the list. A long one shrinks in its place.
+        context.events.shrink_to_fit();
         outcomes
     }
 
@@ -178,6 +168,7 @@ impl Rules for Venue {
     }
 
     fn prepare(&mut self) {
+        self.shared.listings.copy_marks();
         self.traders.arm_all(&self.shared);
     }
 

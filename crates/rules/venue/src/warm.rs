@@ -6,15 +6,19 @@
 use wire::{Instruction, MarketId, OrderId, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
-use crate::shards::Shard;
+use crate::shards::{ForAccount, Shard};
 use crate::state::account::{Account, AccountId};
 use crate::state::book::Book;
-use crate::state::books::Books;
 use crate::state::depth::Maker;
-use crate::state::orders::limit_of;
+use crate::state::level::End;
+use crate::trading::admission::Round;
+use crate::trading::backlog::Backlog;
 
 /// How many pointers lead to all that an instruction changes in its account.
 pub(crate) const SENDER_STAGES: usize = 5;
+
+/// An account with this many instructions has its short lists fetched whole, which saves looking at each instruction.
+const BATCH_MIN: usize = 4;
 
 /// Must be called before the item at each `place` of so many runs. Each item is then given to `warm` once for
 /// each of its `stages`, which are at most seven, with `gap` items running between one and the next.
@@ -43,43 +47,30 @@ pub(crate) fn ahead(
 }
 
 impl Shard<'_, '_> {
-    /// One stage of warming an account for its `instructions`, each with the id that it would give an order.
+    /// One stage of warming an account for its `backlog`.
     #[inline(always)]
-    pub(crate) fn warm_sender<'a>(
-        &self,
-        stage: usize,
-        id: AccountId,
-        instructions: impl Iterator<Item = (&'a Instruction, OrderId)>,
-        books: &Books,
-    ) {
+    pub(crate) fn warm_sender(&self, stage: usize, backlog: &Backlog, round: &Round) {
+        let id = backlog.account();
         if stage == 0 {
             self.warm_row(id);
-            return instructions.for_each(|it| table::prefetch(it.0));
+            return backlog.batches().for_each(|(instructions, _)| table::prefetch(instructions));
         }
-        let account = self.account(id).account;
-        if stage > 1 {
-            return instructions.for_each(|(it, id)| account.warm_instruction(stage, it, id));
-        }
-        self.warm_owed(id);
-        let (mut is_judged, mut is_searched) = (false, false);
-        for (instruction, _) in instructions {
-            is_judged |= !matches!(instruction, Instruction::Cancel { .. });
-            is_searched |= match instruction {
-                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
-                    books
-                        .markets
-                        .get(order.market.index())
-                        .inspect(|it| table::prefetch(&it.depth));
-                    order.client_id.is_some() || limit_of(order.kind).is_some()
+        let (account, is_batch) = (self.account(id).account, backlog.steps() > BATCH_MIN);
+        if stage == 1 {
+            self.warm_owed(id);
+            if !(is_batch && account.warm_for_batch()) {
+                account.orders().warm();
+            }
+            let mut instructions = backlog.batches().flat_map(|it| it.0);
+            if is_batch || instructions.any(|it| !matches!(it, Instruction::Cancel { .. })) {
+                account.warm_standing(&self.shared.listings);
+            }
+        } else if !is_batch || account.orders().has_pages() {
+            for (instructions, first) in backlog.batches() {
+                for (instruction, place) in instructions.iter().zip(first..) {
+                    account.warm_instruction(stage, instruction, round.id_at(place));
                 }
-                _ => true,
-            };
-        }
-        if is_searched {
-            account.orders().warm();
-        }
-        if is_judged {
-            account.warm_standing(&self.shared.listings);
+            }
         }
     }
 }
@@ -88,37 +79,55 @@ impl Account {
     #[inline(always)]
     fn warm_instruction(&self, stage: usize, instruction: &Instruction, id: OrderId) {
         let orders = self.orders();
-        match (stage, instruction, instruction.order()) {
-            (2, Instruction::Place { order } | Instruction::PlaceWith { order, .. }, _) => {
-                self.warm_quote(order.market);
-                order.client_id.inspect(|it| orders.warm_index(OrderRef::ClientId(*it)));
-                limit_of(order.kind).inspect(|_| orders.warm_index(OrderRef::Id(id)));
+        match *instruction {
+            Instruction::Place { ref order } | Instruction::PlaceWith { ref order, .. } => {
+                match stage {
+                    2 => {
+                        self.warm_quote(order.market);
+                        if orders.has_pages() {
+                            order
+                                .client_id
+                                .inspect(|it| orders.warm_index(OrderRef::ClientId(*it)));
+                            orders.warm_index(OrderRef::Id(id));
+                        }
+                    }
+                    3 => self.warm_addition(order.market),
+                    _ => {}
+                }
             }
-            (3, Instruction::Place { order } | Instruction::PlaceWith { order, .. }, _)
-                if limit_of(order.kind).is_some() =>
-            {
-                self.warm_addition(order.market);
-            }
-            (2, _, Some(name)) => orders.warm_index(name),
-            (3, _, Some(name)) => orders.warm_name(name),
-            (4, _, Some(name)) if let Some(slot) = orders.find(name) => {
-                orders.warm_removal(slot);
-                self.warm_quote(orders[slot].terms.market);
-            }
+            Instruction::Cancel { order }
+            | Instruction::Amend { order, .. }
+            | Instruction::Modify { order, .. } => match stage {
+                2 => orders.warm_index(order),
+                3 => orders.warm_name(order),
+                _ => {
+                    let Some(slot) = orders.find(order) else { return };
+                    orders.warm_removal(slot);
+                    self.warm_quote(orders[slot].terms.market);
+                }
+            },
             _ => {}
         }
     }
 }
 
 impl Book {
+    /// Warms what a trade changes beside the queues.
+    #[inline]
+    pub(crate) fn warm_for_trade(&self) {
+        table::prefetch(&self.open_interest);
+        table::prefetch(&self.holders);
+        table::prefetch(&self.trades);
+    }
+
     /// Warms the queue at `price`. Each `stage` follows what the last has fetched.
     #[inline(always)]
-    pub(crate) fn warm(&self, stage: usize, side: Side, price: Price) {
+    pub(crate) fn warm(&self, stage: usize, side: Side, price: Price, end: End) {
         match stage {
             0 => self.depth.warm_side(side),
             1 => self.depth.warm_prices(side, price),
             2 => self.depth.warm_level(side, price),
-            _ => self.depth.warm_queue(side, price),
+            _ => self.depth.warm_queue(side, price, end),
         }
     }
 }

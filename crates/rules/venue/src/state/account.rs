@@ -6,22 +6,25 @@ use std::io;
 use std::ops::{Index, IndexMut, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use table::{Listed, Lookup, Table};
 use wire::{
     Agent, AssetId, Key, MarketId, OrderChange, OrderRef, Preference, Preferences, Size, Stamp, Usd,
 };
 
 use super::breaches::Breaches;
-use super::by_market::{ByMarket, PerMarket};
+use super::by_market::PerMarket;
 use super::collections::{Sorted, Thin};
 use super::holding::{Holding, Holdings};
 use super::hourly::HourlyCount;
-use super::listings::Listings;
+use super::listings::{Listings, MarketState};
 use super::lookup::InHalves;
+use super::memo::Memo;
 use super::open_orders::{OpenOrders, Slot};
 use super::order_options::Options;
 use super::orders::{Order, Purpose};
 use super::positions::Positions;
+use super::quotes::Quotes;
 use super::stake::{Exposure, NetPosition, Position, Quote, Stake};
 use super::volume::Volume;
 
@@ -40,7 +43,7 @@ pub(crate) struct Account {
     pub cash: Usd,
     positions: Positions,
     /// Its orders that may add to a position.
-    quotes: ByMarket<Quote, 1>,
+    quotes: Quotes,
     /// Its reduce-only orders, by market and purpose.
     exits: Vec<Quote>,
     orders: OpenOrders,
@@ -66,10 +69,8 @@ pub(crate) struct Account {
     pub volume: Volume,
     /// The transfers of cash that it has sent.
     pub transfers: HourlyCount,
-    /// The exposure, and the epoch of the listings that it holds for. Its funding holds until the
-    /// next is charged.
     #[borsh(skip)]
-    memo: (u64, Exposure),
+    memo: Memo,
 }
 
 // Every order fetches its account's whole row, which is 15 cache lines.
@@ -110,7 +111,7 @@ impl Account {
             key,
             cash: Usd::ZERO,
             positions: Positions::default(),
-            quotes: ByMarket::default(),
+            quotes: Quotes::default(),
             exits: vec![],
             orders: OpenOrders::default(),
             options: None,
@@ -154,7 +155,7 @@ impl Account {
     /// Whether it has any order, open or void.
     #[inline]
     pub fn has_orders(&self) -> bool {
-        !self.quotes.is_empty() || self.has_exits()
+        self.quotes.len() > 0 || self.has_exits()
     }
 
     #[inline]
@@ -167,25 +168,36 @@ impl Account {
         self.positions.warm_sizes();
         self.positions.warm_bases();
         self.quotes.warm();
-        self.orders.warm();
+        self.orders.warm_if_few();
+    }
+
+    /// Warms the lists that a batch of orders is likely to read most of, unless they are long.
+    #[inline]
+    pub fn warm_for_batch(&self) -> bool {
+        let is_short = self.orders.warm_if_few();
+        if is_short {
+            self.quotes.warm();
+            self.positions.warm_sizes();
+        }
+        is_short
     }
 
     /// Warms the lists that judging it will read.
     #[inline]
     pub fn warm_standing(&self, listings: &Listings) {
         self.holdings.warm();
-        if self.memo.0 != listings.epoch {
+        if !self.memo.is_current(listings) {
             self.positions.warm_sizes();
             self.quotes.warm();
         }
-        if !self.remembers_funding(listings) {
+        if self.memo.funding(listings).is_none() {
             self.positions.warm_bases();
         }
     }
 
     #[inline]
     pub fn warm_quote(&self, market: MarketId) {
-        self.quotes.get(market).inspect(|quote| table::prefetch(*quote));
+        self.quotes.warm_in(market);
         self.positions.warm_size(market);
     }
 
@@ -200,7 +212,7 @@ impl Account {
         self.positions.warm_in(market);
     }
 
-    /// Warms what [`set_position`](Self::set_position) changes.
+    /// Warms what setting a position changes.
     #[inline]
     pub fn warm_change(&self, to: NetPosition) {
         match to.size == Size::ZERO || self.net(to.market).size == Size::ZERO {
@@ -262,17 +274,17 @@ impl Account {
     }
 
     /// Its orders in `market` that may add to a position, and so need margin.
-    #[inline]
+    #[inline(always)]
     pub fn quote(&self, market: MarketId) -> Quote {
         self.quote_for(market, Purpose::Trade)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn quote_for(&self, market: MarketId, purpose: Purpose) -> Quote {
-        self.find_quote(market, purpose).copied().unwrap_or_else(|| {
-            Quote::empty(market, purpose)
-                .with_chosen_margin(self.preferences().initial_margin(market))
-        })
+        match self.find_quote(market, purpose) {
+            Some(quote) => *quote,
+            None => empty_quote(&self.choices, market, purpose),
+        }
     }
 
     #[inline(always)]
@@ -291,16 +303,12 @@ impl Account {
 
     pub fn prefer(&mut self, preference: Preference, listings: &Listings) {
         if let Preference::InitialMargin { market, rate } = preference {
-            self.set_quote(self.quote(market).with_chosen_margin(rate), listings);
+            self.change_quote(market, Purpose::Trade, listings, |quote, _| {
+                *quote = quote.with_chosen_margin(rate);
+            });
         }
         self.choices.get_or_insert_default().preferences.set(preference);
         self.choices.take_if(|it| **it == Choices::default());
-    }
-
-    /// The quote that one of its orders belongs in.
-    #[inline]
-    pub fn quote_of(&self, order: &Order) -> Quote {
-        self.quote_for(order.terms.market, order.purpose())
     }
 
     #[inline]
@@ -308,93 +316,147 @@ impl Account {
         self.find_quote(order.terms.market, order.purpose())?.why_void(order.arrival)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn stake(&self, market: MarketId) -> Stake {
         Stake { position: self.position(market), quote: self.quote(market) }
     }
 
-    pub fn set_position(&mut self, position: Position, listings: &Listings) {
-        let market = &listings[position.market];
-        if self.memo.0 == listings.epoch {
-            let before = self.stake(position.market);
-            let after = Stake { position, ..before };
-            self.memo.1 = self.memo.1 - before.exposure(market) + after.exposure(market);
-        } else if self.remembers_funding(listings) {
-            let before = self.position(position.market).accrued_funding(market);
-            self.memo.1.funding += position.accrued_funding(market) - before;
+    /// The exposure of its position and its orders in one market.
+    pub fn exposure_in(&self, market: &MarketState) -> Exposure {
+        self.stake(market.terms.id).exposure(market)
+    }
+
+    /// Makes its position in `market` what is given, if any is, and then [puts](Self::put_order) `orders` there.
+    pub fn change_stake(
+        &mut self,
+        market: &MarketState,
+        position: Option<Position>,
+        orders: &[Order],
+        listings: &Listings,
+    ) {
+        // Meanwhile it remembers nothing, so the market is valued twice, however much changes.
+        let mut memo = std::mem::take(&mut self.memo);
+        let elsewhere = memo.exposure(listings).map(|whole| whole - self.exposure_in(market));
+        if let Some(position) = position {
+            if elsewhere.is_none() && memo.funding(listings).is_some() {
+                let before = self.position(position.market).accrued_funding(market);
+                memo.add_funding(position.accrued_funding(market) - before);
+            }
+            self.positions.set(position);
         }
-        self.positions.set(position);
+        orders.iter().for_each(|order| self.put_order(order, listings));
+        self.memo = elsewhere.map_or(memo, |it| Memo::of(it + self.exposure_in(market), listings));
+    }
+
+    /// Makes room for about so many orders, if it has none. The first must be added at once.
+    #[inline]
+    pub fn expect_orders(&mut self, orders: usize) {
+        if self.orders.len() == 0 && orders > 2 {
+            self.orders.expect(orders);
+            self.quotes.expect(orders);
+        }
     }
 
     /// Keeps an order, which is open unless it arrived before its quote was voided.
-    pub fn add_order(&mut self, order: Order, listings: &Listings) {
-        let mut quote = self.quote_of(&order);
-        self.orders.insert(&mut quote.orders, order);
-        quote.count(&order);
-        let is_open = u32::from(quote.why_void(order.arrival).is_none());
-        quote.open += is_open;
-        self.open_orders += is_open;
-        self.set_quote(quote, listings);
+    #[inline]
+    pub fn add_order(&mut self, order: &Order, listings: &Listings) {
+        self.open_orders += self.change_quote(
+            order.terms.market,
+            order.purpose(),
+            listings,
+            #[inline(always)]
+            |quote, orders| {
+                orders.insert(&mut quote.orders, order);
+                quote.count(order);
+                let is_open = u32::from(quote.why_void(order.arrival).is_none());
+                quote.open += is_open;
+                is_open
+            },
+        );
     }
 
     /// Puts `new`, which has its purpose and is void only if it was, in place of an order. It is gone if nothing is left of it.
-    pub fn change_order(&mut self, slot: Slot, new: Order, listings: &Listings) {
-        let mut quote = self.quote_of(&new);
-        quote.discount(&self.orders[slot]);
-        if new.terms.size > Size::ZERO {
-            quote.count(&new);
-            self.orders.replace(&mut quote.orders, slot, new);
-            return self.set_quote(quote, listings);
+    #[inline]
+    pub fn change_order(&mut self, slot: Slot, new: &Order, listings: &Listings) {
+        if new.terms.size == Size::ZERO {
+            return self.remove_order(slot, listings);
         }
-        self.orders.remove(&mut quote.orders, slot);
-        let was_open = u32::from(quote.why_void(new.arrival).is_none());
-        quote.open -= was_open;
-        self.open_orders -= was_open;
-        self.set_quote(quote, listings);
+        self.change_quote(new.terms.market, new.purpose(), listings, |quote, orders| {
+            quote.discount(&orders[slot]);
+            quote.count(new);
+            orders.replace(&mut quote.orders, slot, new);
+        });
+    }
+
+    pub fn remove_order(&mut self, slot: Slot, listings: &Listings) {
+        let order = &self.orders[slot];
+        self.open_orders -= self.change_quote(
+            order.terms.market,
+            order.purpose(),
+            listings,
+            #[inline(always)]
+            |quote, orders| {
+                quote.discount(&orders[slot]);
+                let was_open = u32::from(quote.why_void(orders[slot].arrival).is_none());
+                quote.open -= was_open;
+                orders.remove(&mut quote.orders, slot);
+                was_open
+            },
+        );
         self.orders.trim(|order, slot, neighbours| {
             let (market, purpose) = (order.terms.market, order.purpose());
-            let (place, quotes) = match purpose {
-                Purpose::Trade => (self.quotes.find(market), self.quotes.items_mut()),
-                _ => (find_exit(&self.exits, market, purpose), &mut self.exits[..]),
-            };
-            quotes[place.expect("each order is in a quote")].orders.follow(slot, neighbours);
+            let missing = || unreachable!("each order is in a quote");
+            change_either(&mut self.quotes, &mut self.exits, (market, purpose), missing, |quote| {
+                quote.orders.follow(slot, neighbours)
+            });
         });
     }
 
     /// Makes its order of that id what `order` is, whether or not it has one.
-    pub fn put_order(&mut self, order: Order, listings: &Listings) {
+    pub fn put_order(&mut self, order: &Order, listings: &Listings) {
         if let Some(slot) = self.orders.find(OrderRef::Id(order.id)) {
-            let old = self.orders[slot];
-            let is_alike =
-                || old.purpose() == order.purpose() && self.why_void(&old) == self.why_void(&order);
+            let old = &self.orders[slot];
+            let is_alike = || {
+                old.purpose() == order.purpose()
+                    && (old.arrival == order.arrival || self.why_void(old) == self.why_void(order))
+            };
             if order.terms.size > Size::ZERO && is_alike() {
                 return self.change_order(slot, order, listings);
             }
-            self.change_order(slot, old.with_size(Size::ZERO), listings);
+            self.remove_order(slot, listings);
         }
         if order.terms.size > Size::ZERO {
             self.add_order(order, listings);
         }
     }
 
-    #[inline]
-    fn set_quote(&mut self, quote: Quote, listings: &Listings) {
-        if quote.purpose != Purpose::Trade {
-            return self.set_exit(quote);
-        }
-        if self.memo.0 == listings.epoch {
-            self.memo.1.reserved += self.extra_reserve(&quote, listings);
-        }
-        _ = self.quotes.set(quote);
-    }
-
-    fn set_exit(&mut self, quote: Quote) {
-        match (find_exit(&self.exits, quote.market, quote.purpose), quote.is_empty()) {
-            (Ok(place), false) => self.exits[place] = quote,
-            (Ok(place), true) => _ = self.exits.remove(place),
-            (Err(place), false) => self.exits.insert(place, quote),
-            (Err(_), true) => {}
-        }
+    /// Changes a quote in its place, and keeps the remembered exposure right.
+    #[inline(always)]
+    fn change_quote<T>(
+        &mut self,
+        market: MarketId,
+        purpose: Purpose,
+        listings: &Listings,
+        change: impl FnOnce(&mut Quote, &mut OpenOrders) -> T,
+    ) -> T {
+        let Self { quotes, exits, orders, choices, positions, memo, .. } = self;
+        let follows = purpose == Purpose::Trade && memo.is_current(listings);
+        let valued = follows.then(|| (positions.net(market).size, &listings[market]));
+        change_either(
+            quotes,
+            exits,
+            (market, purpose),
+            || empty_quote(choices, market, purpose),
+            #[inline(always)]
+            |quote| {
+                let before = valued.map(|(position, market)| quote.reserved(position, market));
+                let result = change(quote, orders);
+                if let Some(((position, market), before)) = valued.zip(before) {
+                    memo.add_reserved(quote.reserved(position, market) - before);
+                }
+                result
+            },
+        )
     }
 
     /// Voids the open orders of the quotes that `covers` picks, and returns how many there were.
@@ -404,12 +466,12 @@ impl Account {
         change: OrderChange,
         listings: &Listings,
     ) -> u32 {
-        let (open, trading) = (self.open_orders, self.quotes.len());
-        for place in 0..trading + self.exits.len() {
-            let quote = *self.quotes[..].get(place).unwrap_or_else(|| &self.exits[place - trading]);
-            if covers(&quote) {
-                self.void_quote(quote, u64::MAX, change, listings);
-            }
+        let open = self.open_orders;
+        let covered = self.quotes().filter(|it| it.open > 0 && covers(it));
+        for (market, purpose) in
+            SmallVec::<[_; 32]>::from_iter(covered.map(|it| (it.market, it.purpose)))
+        {
+            self.void_quote(self.quote_for(market, purpose), u64::MAX, change, listings);
         }
         open - self.open_orders
     }
@@ -417,7 +479,7 @@ impl Account {
     /// The same for the orders of one quote that arrived `before` a number. Later ones must be reduce-only.
     pub fn void_quote(
         &mut self,
-        mut quote: Quote,
+        quote: Quote,
         before: u64,
         change: OrderChange,
         listings: &Listings,
@@ -426,53 +488,38 @@ impl Account {
         let Some((later, last)) = (0..).zip(open).find(|(_, it)| it.arrival < before) else {
             return 0;
         };
-        let voided = quote.open - later;
-        quote.void(last.arrival + 1, later, change);
+        let (voided, before) = (quote.open - later, last.arrival + 1);
         self.open_orders -= voided;
-        self.set_quote(quote, listings);
+        self.change_quote(quote.market, quote.purpose, listings, |it, _| {
+            it.void(before, later, change)
+        });
         voided
-    }
-
-    /// How much more margin its orders would reserve with `quote` in place of its own.
-    pub fn extra_reserve(&self, quote: &Quote, listings: &Listings) -> Usd {
-        let (market, position) = (&listings[quote.market], self.net(quote.market).size);
-        quote.reserved(position, market) - self.quote(quote.market).reserved(position, market)
     }
 
     /// The exposure of its positions. `reserved` may be left out.
     #[inline]
     pub fn position_exposure(&self, listings: &Listings) -> Exposure {
-        if self.memo.0 == listings.epoch {
-            return self.memo.1;
-        }
-        self.add_up_positions(listings)
+        self.memo.exposure(listings).unwrap_or_else(|| self.add_up_positions(listings))
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
-        let funding = match self.remembers_funding(listings) {
-            true => self.memo.1.funding,
-            false => self.positions.accrued_funding(listings),
-        };
+        let funding = self.memo.funding(listings);
+        let funding = funding.unwrap_or_else(|| self.positions.accrued_funding(listings));
         debug_assert_eq!(funding, self.positions.accrued_funding(listings));
         self.positions.exposure(listings, funding)
-    }
-
-    #[inline]
-    fn remembers_funding(&self, listings: &Listings) -> bool {
-        self.memo.0 >= listings.funded_at
     }
 
     /// The whole exposure.
     #[inline]
     pub fn exposure(&self, listings: &Listings) -> Exposure {
-        if self.memo.0 == listings.epoch { self.memo.1 } else { self.add_up(listings) }
+        self.memo.exposure(listings).unwrap_or_else(|| self.add_up(listings))
     }
 
     /// Has the exposure remembered until prices move.
     #[inline]
     pub fn remember_exposure(&mut self, listings: &Listings) {
-        if self.memo.0 != listings.epoch {
-            self.memo = (listings.epoch, self.add_up(listings));
+        if !self.memo.is_current(listings) {
+            self.memo = Memo::of(self.add_up(listings), listings);
         }
     }
 
@@ -483,6 +530,35 @@ impl Account {
         let reserved = unquoted + self.quotes.iter().map(reserved).sum();
         Exposure { reserved, ..self.add_up_positions(listings) }
     }
+}
+
+#[inline(always)]
+fn empty_quote(choices: &Option<Box<Choices>>, market: MarketId, purpose: Purpose) -> Quote {
+    let chosen = choices.as_ref().and_then(|it| it.preferences.initial_margin(market));
+    Quote::empty(market, purpose).with_chosen_margin(chosen)
+}
+
+/// Runs `change` on the quote of a market and purpose, or on an `empty` one. It is kept if it has orders.
+#[inline(always)]
+fn change_either<T>(
+    quotes: &mut Quotes,
+    exits: &mut Vec<Quote>,
+    (market, purpose): (MarketId, Purpose),
+    empty: impl FnOnce() -> Quote,
+    change: impl FnOnce(&mut Quote) -> T,
+) -> T {
+    if purpose == Purpose::Trade {
+        return quotes.change(market, empty, change);
+    }
+    let place = find_exit(exits, market, purpose).unwrap_or_else(|place| {
+        exits.insert(place, empty());
+        place
+    });
+    let result = change(&mut exits[place]);
+    if exits[place].is_empty() {
+        exits.remove(place);
+    }
+    result
 }
 
 fn find_exit(exits: &[Quote], market: MarketId, purpose: Purpose) -> Result<usize, usize> {

@@ -1,9 +1,7 @@
 //! What an account has in each of some markets.
 
-use std::io;
 use std::ops::Deref;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wire::MarketId;
 
 use super::collections::Inline;
@@ -56,7 +54,7 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
         self.binary_search_by_key(&market, T::market)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, market: MarketId) -> Option<&T> {
         self.find(market).ok().map(|index| &self[index])
     }
@@ -96,9 +94,10 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
         place
     }
 
-    fn insert(&mut self, index: usize, item: T) {
+    /// `index` is what a search for its market gave.
+    pub fn insert(&mut self, index: usize, item: T) {
         if !self.is_spilled() && self.len() == N {
-            *self = Self::of(self, N + 2 + N / 4);
+            *self = Self::of(self.iter().copied(), N + 2 + N / 4);
         }
         match self {
             Self::Few { items, len, .. } => {
@@ -120,7 +119,7 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
             Self::Many { items, .. } => _ = items.remove(index),
         }
         if self.is_spilled() && self.len() <= N / 2 {
-            *self = Self::of(self, N);
+            *self = Self::of(self.iter().copied(), N);
         }
     }
 
@@ -139,14 +138,14 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
     }
 
     /// A list of `items`, with `room` for at least as many.
-    fn of(items: &[T], room: usize) -> Self {
+    pub fn of(items: impl Iterator<Item = T>, room: usize) -> Self {
         let mut list = match room <= N {
             true => Self::default(),
             false => {
                 Self::Many { items: Inline::with_capacity(room), present: [0; _], counts: [0; _] }
             }
         };
-        items.iter().for_each(|item| _ = list.set(*item));
+        items.for_each(|item| _ = list.set(item));
         list
     }
 }
@@ -171,17 +170,5 @@ impl<T: PerMarket, const N: usize> Deref for ByMarket<T, N> {
             Self::Few { items, len, .. } => &items[..usize::from(*len)],
             Self::Many { items, .. } => items,
         }
-    }
-}
-
-impl<T: PerMarket + BorshSerialize, const N: usize> BorshSerialize for ByMarket<T, N> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self[..].serialize(writer)
-    }
-}
-
-impl<T: PerMarket + BorshDeserialize, const N: usize> BorshDeserialize for ByMarket<T, N> {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::deserialize_reader(reader).map(|items| Self::of(&items, items.len()))
     }
 }

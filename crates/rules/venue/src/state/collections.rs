@@ -7,9 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::stored::{read_map, write_map};
 use smallvec::SmallVec;
 
+/// Writing this many items takes about as long as a trip to memory.
+const ITEMS_AHEAD: usize = 6;
+
 /// Builds an item in its place. `push` would build a large one on the stack, in case the list must grow.
 #[inline(always)]
 pub(crate) fn push_with<T>(list: &mut Vec<T>, item: impl FnOnce() -> T) {
+    // Such lists are seldom in the cache, and a write that misses holds up those behind it.
+    list.spare_capacity_mut().get(ITEMS_AHEAD).into_iter().for_each(table::prefetch);
     list.extend(std::iter::once_with(item));
 }
 

@@ -10,7 +10,7 @@ use wire::{NewOrder, Price, Side, Size};
 
 use super::account::AccountId;
 use super::ladder::Ladder;
-use super::level::{Level, Resting};
+use super::level::{End, Level, Resting};
 use super::orders::Order;
 use super::set_aside::SetAside;
 
@@ -175,8 +175,8 @@ impl Depth {
     }
 
     #[inline]
-    pub fn warm_queue(&self, side: Side, price: Price) {
-        self.ladder(side).get_near(rank(side, price.0)).inspect(|level| level.warm());
+    pub fn warm_queue(&self, side: Side, price: Price, end: End) {
+        self.ladder(side).get_near(rank(side, price.0)).inspect(|level| level.warm(end));
     }
 
     /// One of four stages of warming the first orders on a side.

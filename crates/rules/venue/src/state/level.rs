@@ -9,8 +9,8 @@ use wire::{OrderId, Size};
 
 use super::account::AccountId;
 
-/// A run is split when it is longer than this, which is 2 KB.
-const RUN_MAX: usize = 64;
+/// A run is split when it is longer than this, which is 8 KB. Few levels then have a second, which is three pointers away.
+const RUN_MAX: usize = 256;
 
 /// What a book knows of an order. Its owner has the rest.
 #[derive(Clone, Copy, PartialEq)]
@@ -20,6 +20,13 @@ pub(crate) struct Resting {
     pub size: Size,
     pub account: AccountId,
     pub reduce_only: bool,
+}
+
+/// An end of a queue. Orders join at one, and mostly leave at the other.
+#[derive(Clone, Copy)]
+pub(crate) enum End {
+    Oldest,
+    Newest,
 }
 
 type Run = super::run::Run<Resting>;
@@ -80,10 +87,7 @@ impl Level {
         self.size -= by;
         let place = self.place_of(arrival);
         let run = self.run_mut(place);
-        let index = match run[0].arrival == arrival {
-            true => 0,
-            false => run.binary_search_by_key(&arrival, |it| it.arrival).expect("it rests here"),
-        };
+        let index = index_of(run, arrival);
         run[index].size -= by;
         if run[index].size == Size::ZERO {
             run.remove(index..index + 1);
@@ -117,10 +121,12 @@ impl Level {
         self.older.take_if(|older| older.is_empty());
     }
 
-    /// Warms both ends of the queue.
     #[inline]
-    pub fn warm(&self) {
-        [self.first(), self.newest.last()].into_iter().flatten().for_each(table::prefetch);
+    pub fn warm(&self, end: End) {
+        match end {
+            End::Oldest => table::prefetch(&self.run(0)[..self.run(0).len().min(2)]),
+            End::Newest => self.newest.warm_end(),
+        }
     }
 
     #[inline]
@@ -152,6 +158,20 @@ impl Level {
     }
 }
 
+/// The oldest orders are the likeliest to leave, so it looks near the front first.
+#[inline]
+fn index_of(run: &[Resting], arrival: u64) -> usize {
+    if run[0].arrival == arrival {
+        return 0;
+    }
+    let mut end = 2;
+    while end < run.len() && run[end - 1].arrival < arrival {
+        end *= 2;
+    }
+    let (start, end) = (end / 2, end.min(run.len()));
+    start + run[start..end].binary_search_by_key(&arrival, |it| it.arrival).expect("it rests here")
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
@@ -165,8 +185,9 @@ mod tests {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (mut level, mut kept, mut runs) = (Level::default(), BTreeSet::new(), vec![]);
         for share_kept in [0.02, 0.9, 0.3, 0.0] {
-            for _ in 0..10_000 {
-                let (arrival, keep) = (random.random_range(1..600), random.random_bool(share_kept));
+            for _ in 0..40_000 {
+                let (arrival, keep) =
+                    (random.random_range(1..2_400), random.random_bool(share_kept));
                 if keep && kept.insert(arrival) {
                     let (id, size, account) = (OrderId(arrival), Size(2), AccountId(1));
                     level.insert(Resting { arrival, id, size, account, reduce_only: false });

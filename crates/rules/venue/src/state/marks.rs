@@ -1,7 +1,5 @@
 //! What valuing a position reads of its market, packed so that four markets share a line of memory.
 
-use wire::MarketId;
-
 use super::listings::{Listings, MarketState};
 
 /// A copy that holds for one epoch of the listings. It is no part of the state.
@@ -15,7 +13,7 @@ pub(crate) struct Marks {
 pub(crate) struct Mark {
     /// Zero if it is in doubt.
     pub price: u64,
-    /// The margins, in millionths.
+    /// The margins, in millionths. They are under 2²⁰.
     pub maintenance: u32,
     pub initial: u32,
 }
@@ -25,7 +23,9 @@ impl Mark {
     pub fn of(market: &MarketState) -> Self {
         let margins = [market.terms.maintenance_margin, market.terms.initial_margin];
         match margins.map(|rate| u32::try_from(rate.0)) {
-            [Ok(maintenance), Ok(initial)] if !market.pricing.in_doubt() => {
+            [Ok(maintenance), Ok(initial)]
+                if (maintenance | initial) >> 20 == 0 && !market.pricing.in_doubt() =>
+            {
                 Self { price: market.mark().0, maintenance, initial }
             }
             _ => Self { price: 0, maintenance: 0, initial: 0 },
@@ -42,16 +42,9 @@ impl Listings {
         }
     }
 
+    /// By market. There are none until they have been copied.
     #[inline(always)]
-    pub fn mark(&self, market: MarketId) -> Mark {
-        let copies = if self.marks.epoch == self.epoch { &self.marks.markets[..] } else { &[] };
-        let mark = copies.get(market.index()).copied().unwrap_or_else(|| self.read_mark(market));
-        debug_assert_eq!(mark, self.read_mark(market));
-        mark
-    }
-
-    #[cold]
-    fn read_mark(&self, market: MarketId) -> Mark {
-        Mark::of(&self[market])
+    pub fn marks(&self) -> &[Mark] {
+        if self.marks.epoch == self.epoch { &self.marks.markets } else { &[] }
     }
 }

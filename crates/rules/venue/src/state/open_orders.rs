@@ -1,7 +1,7 @@
 //! One account's orders, each on the list of its market and purpose.
 //!
 //! Adding, finding or removing one takes constant time. The first few are in one short list, which is
-//! searched. The rest are in pages, with indexes of them all. A clone shares those, so it is quick to make.
+//! searched by a byte of each name. The rest are in pages, with indexes of them all. A clone shares those, so it is quick to make.
 
 use std::hash::{BuildHasher, Hash};
 use std::io;
@@ -14,11 +14,14 @@ use table::prefetch;
 use triomphe::Arc;
 use wire::{OrderId, OrderRef};
 
+use super::name_bytes::{self, NameBytes};
 use super::orders::Order;
 use super::slots::Slots;
 
 /// Searching this many is quicker than keeping an index.
-const FIRST_MAX: usize = 8;
+const FIRST_MAX: usize = name_bytes::CELLS;
+/// It has at most this many cells for each order.
+const ROOM_EACH: usize = 8;
 /// A write after a clone copies this many, which is 2 KB.
 const PAGE: usize = 16;
 
@@ -70,6 +73,7 @@ enum Cell {
 #[derive(Clone, Default)]
 pub(crate) struct OpenOrders {
     first: Vec<Cell>,
+    names: NameBytes,
     rest: Option<Arc<Pages>>,
     vacant: Option<Slot>,
     len: u32,
@@ -83,6 +87,14 @@ struct Pages {
     hasher: RandomState,
 }
 
+/// An order's id and client id. As one number, the second is quicker to hash.
+type Names = (OrderId, Option<u128>);
+
+#[inline(always)]
+fn names_of(order: &Order) -> Names {
+    (order.id, order.terms.client_id.map(|it| u128::from_le_bytes(it.0)))
+}
+
 impl Pages {
     #[inline]
     fn hash(&self, key: impl Hash) -> u32 {
@@ -93,7 +105,7 @@ impl Pages {
     fn index_of(&self, name: OrderRef) -> (&Slots, u32) {
         match name {
             OrderRef::Id(id) => (&self.by_id, self.hash(id)),
-            OrderRef::ClientId(id) => (&self.by_client_id, self.hash(id)),
+            OrderRef::ClientId(id) => (&self.by_client_id, self.hash(u128::from_le_bytes(id.0))),
         }
     }
 
@@ -105,13 +117,13 @@ impl Pages {
 
     #[inline]
     fn index(&mut self, order: &Order, slot: Slot) {
-        self.reindex(order, |index, hash| index.insert(hash, slot));
+        self.reindex(names_of(order), |index, hash| index.insert(hash, slot));
     }
 
-    /// Calls `change` with each index that lists `order`, and its hash there.
+    /// Calls `change` with each index that lists an order of these names, and its hash there.
     #[inline]
-    fn reindex(&mut self, order: &Order, change: impl Fn(&mut Slots, u32)) {
-        let (id, client_id) = (self.hash(order.id), order.terms.client_id.map(|it| self.hash(it)));
+    fn reindex(&mut self, (id, client_id): Names, change: impl Fn(&mut Slots, u32)) {
+        let (id, client_id) = (self.hash(id), client_id.map(|it| self.hash(it)));
         change(&mut self.by_id, id);
         client_id.into_iter().for_each(|hash| change(&mut self.by_client_id, hash));
     }
@@ -139,6 +151,12 @@ impl OpenOrders {
         self.len
     }
 
+    /// Whether it has too many for one short list.
+    #[inline]
+    pub fn has_pages(&self) -> bool {
+        self.rest.is_some()
+    }
+
     /// A copy that can only be encoded. If it shared the indexes, the next write would have to copy them.
     pub(super) fn without_indexes(&self) -> Self {
         let bare =
@@ -155,7 +173,7 @@ impl OpenOrders {
     pub fn find(&self, name: OrderRef) -> Option<Slot> {
         match &self.rest {
             Some(rest) => rest.candidates(name).find(|slot| self.cell(*slot).is_named(name)),
-            None => self.first.iter().position(|cell| cell.is_named(name)).map(Slot::at),
+            None => self.names.places(name).find(|it| self.first[*it].is_named(name)).map(Slot::at),
         }
     }
 
@@ -165,42 +183,57 @@ impl OpenOrders {
     }
 
     /// Keeps an order on a list, which is in order of arrival.
-    pub(super) fn insert(&mut self, ends: &mut Chain, order: Order) {
-        let slot = self.fill_vacant(Cell::Taken { order, neighbours: Chain::default() });
-        self.enlist(ends, slot, order.arrival);
-        self.count(&order, slot);
+    #[inline]
+    pub(super) fn insert(&mut self, ends: &mut Chain, order: &Order) {
+        let neighbours = self.neighbours_for(ends, order.arrival);
+        let slot = self.fill_vacant(order, neighbours);
+        self.point_to(ends, slot, neighbours);
+        self.count(order, slot);
     }
 
-    #[inline]
-    fn fill_vacant(&mut self, cell: Cell) -> Slot {
+    /// Makes room for about so many, if it has none.
+    pub(super) fn expect(&mut self, orders: usize) {
+        self.first.reserve_exact(orders.min(FIRST_MAX));
+        prefetch(self.first.spare_capacity_mut());
+    }
+
+    #[inline(always)]
+    fn fill_vacant(&mut self, order: &Order, neighbours: Chain) -> Slot {
         let slot = self.vacant.unwrap_or_else(|| self.grow());
-        self.vacant = *self.vacant_mut(slot).1;
-        *self.cell_mut(slot) = cell;
+        let cell = self.cell_mut(slot);
+        let Cell::Vacant { next, .. } = *cell else { unreachable!("a vacant cell has no order") };
+        *cell = Cell::Taken { order: *order, neighbours };
+        self.vacant = next;
+        self.names.set(slot.place(), Some(order));
         slot
     }
 
     /// Puts `order`, which has the same names, in `slot`.
     #[inline]
-    pub(super) fn replace(&mut self, ends: &mut Chain, slot: Slot, order: Order) {
+    pub(super) fn replace(&mut self, ends: &mut Chain, slot: Slot, order: &Order) {
         let (old, &mut Chain { first, last }) = self.taken_mut(slot);
-        if std::mem::replace(old, order).arrival != order.arrival {
+        if std::mem::replace(old, *order).arrival != order.arrival {
             self.link(ends, first, last);
-            self.enlist(ends, slot, order.arrival);
+            let neighbours = self.neighbours_for(ends, order.arrival);
+            *self.taken_mut(slot).1 = neighbours;
+            self.point_to(ends, slot, neighbours);
         }
     }
 
     pub(super) fn remove(&mut self, ends: &mut Chain, slot: Slot) {
         let next = self.vacant.replace(slot);
         next.inspect(|next| *self.vacant_mut(*next).0 = Some(slot));
-        let vacant = Cell::Vacant { previous: None, next };
-        let Cell::Taken { order, neighbours } = std::mem::replace(self.cell_mut(slot), vacant)
-        else {
+        let cell = self.cell_mut(slot);
+        let Cell::Taken { ref order, neighbours } = *cell else {
             unreachable!("the order is gone")
         };
+        let names = names_of(order);
+        *cell = Cell::Vacant { previous: None, next };
+        self.names.set(slot.place(), None);
         self.link(ends, neighbours.first, neighbours.last);
         self.len -= 1;
         if let Some(rest) = &mut self.rest {
-            Arc::make_mut(rest).reindex(&order, |index, hash| index.remove(hash, slot));
+            Arc::make_mut(rest).reindex(names, |index, hash| index.remove(hash, slot));
         }
     }
 
@@ -210,14 +243,16 @@ impl OpenOrders {
     pub(super) fn trim(&mut self, moved: impl FnMut(&Order, Slot, Chain)) {
         if self.len == 0 {
             *self = Self::default();
-        } else if self.rest.is_some() && 8 * (self.len as usize) < self.room() {
+        } else if ROOM_EACH * (self.len as usize) < self.room() {
             self.drop_last_page(moved);
         }
     }
 
     #[cold]
     fn drop_last_page(&mut self, mut moved: impl FnMut(&Order, Slot, Chain)) {
-        let page = (self.room() - PAGE..self.room()).map(Slot::at);
+        // Without pages, all but the first few cells count as one.
+        let kept = if self.rest.is_some() { self.room() - PAGE } else { ROOM_EACH };
+        let page = (kept..self.room()).map(Slot::at);
         for slot in page.clone() {
             let Cell::Vacant { previous, next } = *self.cell(slot) else { continue };
             next.inspect(|next| *self.vacant_mut(*next).0 = previous);
@@ -227,14 +262,21 @@ impl OpenOrders {
             }
         }
         for old in page {
-            let cell @ Cell::Taken { order, neighbours } = *self.cell(old) else { continue };
-            let new = self.fill_vacant(cell);
+            let Cell::Taken { order, neighbours } = *self.cell(old) else { continue };
+            let new = self.fill_vacant(&order, neighbours);
+            self.names.set(old.place(), None);
             neighbours.first.inspect(|before| self.taken_mut(*before).1.last = Some(new));
             neighbours.last.inspect(|after| self.taken_mut(*after).1.first = Some(new));
-            self.pages_mut().reindex(&order, |index, hash| index.replace(hash, old, new));
+            if let Some(rest) = &mut self.rest {
+                Arc::make_mut(rest)
+                    .reindex(names_of(&order), |it, hash| it.replace(hash, old, new));
+            }
             moved(&order, new, neighbours);
         }
-        self.pages_mut().pages.pop();
+        match &mut self.rest {
+            Some(rest) => _ = Arc::make_mut(rest).pages.pop(),
+            None => self.first = self.first[..kept].to_vec(),
+        }
         self.rest.take_if(|rest| rest.pages.is_empty());
     }
 
@@ -251,19 +293,35 @@ impl OpenOrders {
     /// Warms what a search reads first.
     #[inline]
     pub fn warm(&self) {
+        self.rest.as_ref().inspect(|rest| prefetch::<Pages>(rest));
+    }
+
+    /// Warms all its orders if it has no pages, and returns whether it did.
+    #[inline]
+    pub(super) fn warm_if_few(&self) -> bool {
         match &self.rest {
             Some(rest) => prefetch::<Pages>(rest),
             None => prefetch(self.first.as_slice()),
         }
+        self.rest.is_none()
     }
 
     /// Warms where the index has or would have a name, after [`warm`](Self::warm).
     #[inline]
     pub fn warm_index(&self, name: OrderRef) {
-        if let Some(rest) = &self.rest {
-            let (index, hash) = rest.index_of(name);
-            index.warm(hash);
+        match &self.rest {
+            Some(rest) => {
+                let (index, hash) = rest.index_of(name);
+                index.warm(hash);
+            }
+            None => self.warm_cells_named(name),
         }
+    }
+
+    /// Warms the order of that name, if it is one of the first.
+    #[inline]
+    pub fn warm_cells_named(&self, name: OrderRef) {
+        self.names.places(name).for_each(|place| prefetch(&self.first[place]));
     }
 
     /// Warms the order of that name, after [`warm_index`](Self::warm_index).
@@ -276,9 +334,9 @@ impl OpenOrders {
     /// Warms what else removing an order changes.
     #[inline]
     pub fn warm_removal(&self, slot: Slot) {
+        let Chain { first, last } = self.neighbours(slot);
+        [first, last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
         if self.rest.is_some() {
-            let Chain { first, last } = self.neighbours(slot);
-            [first, last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
             self.warm_index(OrderRef::Id(self[slot].id));
             self[slot].terms.client_id.inspect(|id| self.warm_index(OrderRef::ClientId(*id)));
         }
@@ -287,9 +345,7 @@ impl OpenOrders {
     /// Warms what adding an order to a list changes.
     #[inline]
     pub fn warm_addition(&self, ends: Chain) {
-        if self.rest.is_some() {
-            [self.vacant, ends.last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
-        }
+        [self.vacant, ends.last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
     }
 
     #[inline]
@@ -348,15 +404,21 @@ impl OpenOrders {
         }
     }
 
-    /// Few orders, if any, have arrived later.
-    #[inline]
-    fn enlist(&mut self, ends: &mut Chain, slot: Slot, arrival: u64) {
+    /// The orders of a list between which one with this `arrival` belongs. Few, if any, have arrived later.
+    #[inline(always)]
+    fn neighbours_for(&self, ends: &Chain, arrival: u64) -> Chain {
         let (mut before, mut after) = (ends.last, None);
         while let Some(later) = before.filter(|slot| self[*slot].arrival > arrival) {
             (before, after) = (self.neighbours(later).first, before);
         }
-        self.link(ends, before, Some(slot));
-        self.link(ends, Some(slot), after);
+        Chain { first: before, last: after }
+    }
+
+    /// Has its `neighbours` point to the order in `slot`.
+    #[inline(always)]
+    fn point_to(&mut self, ends: &mut Chain, slot: Slot, neighbours: Chain) {
+        *neighbours.first.map_or(&mut ends.first, |it| &mut self.taken_mut(it).1.last) = Some(slot);
+        *neighbours.last.map_or(&mut ends.last, |it| &mut self.taken_mut(it).1.first) = Some(slot);
     }
 
     /// Makes `after` follow `before`. Either may be an end of the list.
@@ -395,7 +457,7 @@ impl OpenOrders {
         (previous, next)
     }
 
-    #[inline]
+    #[inline(always)]
     fn cell(&self, slot: Slot) -> &Cell {
         match (slot.place().checked_sub(FIRST_MAX), &self.rest) {
             (Some(place), Some(rest)) => &rest.pages[place / PAGE][place % PAGE],
@@ -403,7 +465,7 @@ impl OpenOrders {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn cell_mut(&mut self, slot: Slot) -> &mut Cell {
         match slot.place().checked_sub(FIRST_MAX) {
             Some(at) => &mut Arc::make_mut(&mut self.pages_mut().pages[at / PAGE])[at % PAGE],
@@ -443,6 +505,7 @@ impl BorshDeserialize for OpenOrders {
                 orders.grow();
             }
             *orders.cell_mut(slot) = cell;
+            orders.names.set(place, cell.order());
             cell.order().inspect(|order| orders.count(order, slot));
         }
         Ok(Self { vacant: BorshDeserialize::deserialize_reader(reader)?, ..orders })
@@ -484,9 +547,7 @@ mod tests {
                 assert_eq!(slot.is_some(), kept.remove(&arrival).is_some());
                 match slot {
                     Some(slot) => orders.remove(&mut ends, slot),
-                    None => {
-                        orders.insert(&mut ends, *kept.entry(arrival).or_insert(order(arrival)))
-                    }
+                    None => orders.insert(&mut ends, kept.entry(arrival).or_insert(order(arrival))),
                 }
             }
             assert_eq!(borsh::to_vec(&clone).unwrap(), cloned);
@@ -503,7 +564,7 @@ mod tests {
         let (mut orders, mut ends, mut kept) = (OpenOrders::default(), Chain::default(), vec![]);
         for step in 0..6_000 {
             if kept.is_empty() || random.random_bool([0.9, 0.1][step as usize / 1_000 % 2]) {
-                orders.insert(&mut ends, order(step));
+                orders.insert(&mut ends, &order(step));
                 kept.push(step);
                 continue;
             }

@@ -4,6 +4,7 @@
 //! total cost. Those are kept in the account's row. The rest of each position is kept apart, and
 //! is read when that position trades or funding has been charged.
 
+use std::hint::select_unpredictable;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -85,12 +86,12 @@ impl Positions {
         Position { market, rank, size, cost, funded_to }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn net(&self, market: MarketId) -> NetPosition {
         NetPosition { market, size: self.sizes.get(market).map_or(Size::ZERO, |it| it.size) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn get(&self, market: MarketId) -> Position {
         let none = Position { market, ..Position::default() };
         self.sizes.find(market).map_or(none, |index| self.at(index))
@@ -108,8 +109,11 @@ impl Positions {
     pub(super) fn exposure(&self, listings: &Listings, funding: Usd) -> Exposure {
         let mut sum = Exposure { unrealised: -self.cost, funding, ..Exposure::default() };
         let mut narrow = NarrowExposure::default();
+        let marks = listings.marks();
         for position in self.nets() {
-            match position.narrow_exposure(listings.mark(position.market)) {
+            let mark = marks.get(position.market.index());
+            debug_assert!(mark.is_none_or(|it| *it == Mark::of(&listings[position.market])));
+            match mark.and_then(|mark| position.narrow_exposure(*mark)) {
                 Some(own) => narrow.add(own),
                 None => add_wide(&mut sum, position, &listings[position.market]),
             }
@@ -165,19 +169,22 @@ pub(crate) struct NarrowExposure {
 }
 
 impl NetPosition {
-    /// There is none if the mark is in doubt, or the position is worth over $18 million.
+    /// There is none if the mark is in doubt, or the position is worth over $9 million.
     #[inline(always)]
     pub fn narrow_exposure(&self, mark: Mark) -> Option<NarrowExposure> {
         const UNIT: u64 = MICRO as u64;
-        let scale_ceil = |product: u64| Some(product.checked_add(UNIT - 1)? / UNIT);
-        let product = self.size.0.unsigned_abs().checked_mul(mark.price)?;
-        let notional = scale_ceil(product).filter(|_| mark.price > 0)?;
-        let share = |rate: u32| scale_ceil(notional.checked_mul(rate.into())?);
+        let product =
+            self.size.0.unsigned_abs().checked_mul(mark.price).filter(|it| it.cast_signed() > 0)?;
+        // Nothing below can overflow, since the notional is under 2⁴⁴ and a margin under 2²⁰.
+        let scale_ceil = |product: u64| product.wrapping_add(UNIT - 1) / UNIT;
+        let notional = scale_ceil(product);
+        let share = |rate: u32| scale_ceil(notional.wrapping_mul(rate.into()));
+        let value = select_unpredictable(self.size.0 < 0, notional.wrapping_neg(), product / UNIT);
         Some(NarrowExposure {
-            value: if self.size.0 < 0 { -(notional as i64) } else { (product / UNIT) as i64 },
+            value: value.cast_signed(),
             notional,
-            maintenance: share(mark.maintenance)?,
-            initial: share(mark.initial)?,
+            maintenance: share(mark.maintenance),
+            initial: share(mark.initial),
         })
     }
 }
@@ -185,10 +192,10 @@ impl NetPosition {
 impl NarrowExposure {
     #[inline(always)]
     fn add(&mut self, other: Self) {
-        self.value += other.value;
-        self.notional += other.notional;
-        self.maintenance += other.maintenance;
-        self.initial += other.initial;
+        self.value = self.value.wrapping_add(other.value);
+        self.notional = self.notional.wrapping_add(other.notional);
+        self.maintenance = self.maintenance.wrapping_add(other.maintenance);
+        self.initial = self.initial.wrapping_add(other.initial);
     }
 
     #[inline(always)]
@@ -247,7 +254,9 @@ mod tests {
         let mut widths = std::collections::BTreeSet::new();
         for mark in [1, 999_999, 1_000_001, 97_531_000, wire::Price::MAX.0] {
             listings.markets[0].pricing = Pricing::sure(wire::Price(mark));
-            let edge = (u64::MAX / mark).min(Size::MAX.0 as u64) as i64;
+            listings.epoch += 1;
+            listings.copy_marks();
+            let edge = (u64::MAX / 2 / mark).min(Size::MAX.0 as u64) as i64;
             for size in [1, 333_333, edge - 1, edge, edge + 1].into_iter().flat_map(|it| [it, -it])
             {
                 let position = Position { size: Size(size), cost: Usd(7), ..Position::default() };

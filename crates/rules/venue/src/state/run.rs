@@ -28,6 +28,13 @@ impl<T: Copy> Run<T> {
         self.items.push(item);
     }
 
+    /// Warms its last item, and the place of the next.
+    #[inline]
+    pub fn warm_end(&self) {
+        let end = self.items.as_ptr().wrapping_add(self.items.len());
+        [end.wrapping_sub(1), end].into_iter().for_each(table::prefetch_line);
+    }
+
     /// Moves whichever side of `places` is shorter.
     #[inline]
     pub fn remove(&mut self, places: Range<usize>) {

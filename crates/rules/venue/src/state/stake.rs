@@ -1,6 +1,7 @@
 //! What one account has in one market, and what that needs in margin.
 
 use std::cmp::Ordering;
+use std::hint::select_unpredictable;
 use std::ops::{Add, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +12,8 @@ use super::listings::MarketState;
 use super::open_orders::Chain;
 use super::orders::{Order, Purpose};
 use crate::math::{
-    FINE_UNIT, fine_value_floor, magnitude, mul_div_ceil, mul_remainder, share_ceil, value_ceil,
-    value_floor,
+    FINE_UNIT, NARROW_BITS, fine_value_floor, magnitude, mul_div_ceil, mul_remainder, narrow_ceil,
+    narrow_floor, share_ceil, value_ceil, value_floor,
 };
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -190,10 +191,12 @@ impl NetPosition {
 }
 
 impl Quote {
+    #[inline(always)]
     pub fn empty(market: MarketId, purpose: Purpose) -> Self {
         Self { market, purpose, ..Self::default() }
     }
 
+    #[inline(always)]
     pub fn with_chosen_margin(self, rate: Option<Rate>) -> Self {
         Self { chosen_margin: rate.map_or(0, |rate| rate.0 as u32), ..self }
     }
@@ -221,6 +224,7 @@ impl Quote {
     }
 
     /// Counts `size` more at `price`, or less if it is negative.
+    #[inline(always)]
     pub fn reserve(&mut self, side: Side, size: Size, price: Price) {
         let notional = value_ceil(magnitude(size), price);
         self.sizes[side as usize] += size;
@@ -239,7 +243,7 @@ impl Quote {
         self.reserve_for(order, -order.terms.size);
     }
 
-    #[inline]
+    #[inline(always)]
     fn reserve_for(&mut self, order: &Order, size: Size) {
         if let Some(price) = order.resting_price()
             && !order.terms.reduce_only
@@ -250,15 +254,26 @@ impl Quote {
     }
 
     /// What `position` would need beyond the market's initial margin if all bids, or all asks, filled.
-    #[inline]
+    #[inline(always)]
     pub fn reserved(&self, position: Size, market: &MarketState) -> Usd {
-        if self.sizes == [Size::ZERO; 2] && self.chosen_margin == 0 {
+        let ([bids, asks], [bid, asked]) =
+            (self.sizes.map(|it| it.0), self.notionals.map(|it| it.0));
+        if bids | asks | i64::from(self.chosen_margin) == 0 {
             return Usd::ZERO;
+        }
+        if (bid | asked) >> NARROW_BITS == 0
+            && self.chosen_margin == 0
+            && let Some(it) =
+                narrow_reserve(position.0, (bids, bid as u64), (asks, asked as u64), market)
+        {
+            debug_assert_eq!(Usd(it.into()), self.reserved_by_orders(position, market));
+            return Usd(it.into());
         }
         self.reserved_by_orders(position, market)
     }
 
-    fn reserved_by_orders(&self, position: Size, market: &MarketState) -> Usd {
+    #[inline(never)]
+    fn reserved_by_orders(self, position: Size, market: &MarketState) -> Usd {
         let (mark, terms) = (market.mark(), &market.terms);
         let (rate, notional) = (self.initial_margin(market), |it| value_ceil(magnitude(it), mark));
         let initial = |size| share_ceil(notional(size), rate);
@@ -280,7 +295,38 @@ impl Quote {
     }
 }
 
+/// [`Quote::reserved`] without a chosen margin, for each side's size and notional. It tests the range once, and has no branch
+/// after that. There is none past about $300 million.
+fn narrow_reserve(
+    position: i64,
+    (bids, bid): (i64, u64),
+    (asks, asked): (i64, u64),
+    market: &MarketState,
+) -> Option<u64> {
+    let (mark, terms) = (market.mark().0, &market.terms);
+    let rate = terms.initial_margin.0.cast_unsigned();
+    let fee = terms.taker_fee.max(terms.maker_fee).0.cast_unsigned();
+    let (held, buys, sells) = (position.unsigned_abs(), bids.cast_unsigned(), asks.cast_unsigned());
+    let most = u128::from(held.wrapping_add(buys.max(sells))) * u128::from(mark);
+    if (held | buys | sells) >> 62 != 0
+        || (rate | fee) >> 20 != 0
+        || most >> (NARROW_BITS + 19) != 0
+    {
+        return None;
+    }
+    let initial = |size: i64| narrow_ceil(narrow_ceil(size.unsigned_abs(), mark), rate);
+    let needed = |size: i64, notional: u64, loss: u64| {
+        let sum = initial(position.wrapping_add(size)).wrapping_add(narrow_ceil(notional, fee));
+        select_unpredictable(size != 0, sum.wrapping_add(loss), 0)
+    };
+    let buying = needed(bids, bid, bid.saturating_sub(narrow_floor(buys, mark)));
+    let selling =
+        needed(asks.wrapping_neg(), asked, narrow_ceil(sells, mark).saturating_sub(asked));
+    Some(buying.max(selling).saturating_sub(initial(position)))
+}
+
 impl Stake {
+    #[inline(always)]
     pub fn exposure(&self, market: &MarketState) -> Exposure {
         let reserved = self.quote.reserved(self.position.size, market);
         Exposure { reserved, ..self.position.exposure(market) }
@@ -323,3 +369,24 @@ macro_rules! fieldwise {
 
 fieldwise!(Add, add);
 fieldwise!(Sub, sub);
+
+#[test]
+fn a_reserve_is_the_same_in_64_bits_on_both_sides_of_each_edge() {
+    use rand::{RngExt, SeedableRng};
+
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let mut any =
+        |bits: u32| random.random_range(0..1_i64 << bits) >> random.random_range(0..=bits);
+    let (mut market, mut narrow) = (MarketState::new(&wire::Market::standard(MarketId(0), "M")), 0);
+    for _ in 0..50_000 {
+        market.pricing = super::pricing::Pricing::sure(Price(1 + any(49) as u64));
+        (market.terms.initial_margin, market.terms.taker_fee) = (Rate(any(20)), Rate(any(20)));
+        let (position, mut quote) = (Size(any(56) - any(56)), Quote::default());
+        quote.sizes = [Size(any(56)), Size(any(56))];
+        quote.notionals = [Usd(any(52).into()), Usd(any(52).into())];
+        assert_eq!(quote.reserved(position, &market), quote.reserved_by_orders(position, &market));
+        narrow +=
+            u32::from(narrow_reserve(position.0, (quote.sizes[0].0, 0), (0, 0), &market).is_some());
+    }
+    assert!((10_000..40_000).contains(&narrow), "{narrow}");
+}

@@ -30,6 +30,7 @@ use crate::parts::{Shared, Treasury};
 use crate::scopes::AccountMut;
 use crate::state::account::AccountId;
 use crate::state::books::Books;
+use crate::state::collections::push_with;
 use crate::state::listings::{MarketState, is_within};
 use crate::state::open_orders::Slot;
 use crate::state::order_options::Tags;
@@ -38,7 +39,7 @@ use crate::state::stake::Exposure;
 use crate::state::stops::Held;
 
 /// The counts as a round begins. An instruction's id and arrival follow them by its place in the block.
-pub(super) struct Round {
+pub(crate) struct Round {
     pub ids: u64,
     /// It uses three runs of so many `places`: for held orders that are changed, for orders that go early,
     /// and for all others.
@@ -110,6 +111,8 @@ pub(super) struct Admission<'a, 'b> {
     pub out: &'a mut Admitted,
     pub in_flight: InFlight,
     pub source: Source,
+    /// Of the current command, with the current instruction.
+    instructions_left: usize,
     sender: Sender,
     /// The markets in which the current command replaces quotes.
     pub replacing: Markets,
@@ -203,6 +206,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             out,
             in_flight,
             source,
+            instructions_left: 0,
             sender,
             replacing,
             available,
@@ -220,14 +224,19 @@ impl<'a, 'b> Admission<'a, 'b> {
             let Ok(replacing) = self.markets_replaced_by(&instructions[done..]) else { break };
             self.replacing = replacing;
             let mut results = Vec::with_capacity(instructions.len());
+            table::prefetch(results.spare_capacity_mut());
+            self.sender = self.sender_for(next.signer);
             for (instruction, index) in instructions.iter().zip(0..).skip(done) {
                 self.source = Source { command: next.command, instruction: index };
                 self.out.requests.place = next.place + index;
-                results.push(match self.instruct(next.signer, instruction, instructions) {
-                    Ok(result) => result,
-                    Err(NotNow::Refused(refusal)) => InstructionResult::Refused { refusal },
+                self.instructions_left = instructions.len() - index as usize;
+                match self.instruct(next.signer, instruction, instructions, &mut results) {
+                    Ok(()) => {}
+                    Err(NotNow::Refused(refusal)) => {
+                        results.push(InstructionResult::Refused { refusal })
+                    }
                     Err(NotNow::Waits) => break,
-                });
+                }
             }
             let is_finished = backlog.advance(results.len());
             self.out.outcomes.push((next.command, Ok(Done::Traded { results })));
@@ -256,17 +265,44 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.round.arrival_at(if is_early { 1 } else { 2 }, self.out.requests.place)
     }
 
+    /// Adds its result to `results`, unless it is refused or waits.
+    #[inline(always)]
     fn instruct(
         &mut self,
         signer: &Key,
         instruction: &Instruction,
         command: &[Instruction],
-    ) -> Answer {
+        results: &mut Vec<InstructionResult>,
+    ) -> Result<(), NotNow> {
         self.owner.fire_switch_if_due(self.context);
         if self.context.closed && !instruction.cancels() {
             return Err(Refusal::CLOSED.into());
         }
-        self.sender = self.sender_for(signer);
+        match *instruction {
+            Instruction::Place {
+                order: order @ NewOrder { reduce_only: false, trigger: None, .. },
+            } if can_rest(&order) => {
+                let plain = NewOrder { reduce_only: false, trigger: None, ..order };
+                let result = self.place_inline(signer, plain, Tags::default())?;
+                push_with(results, || result);
+            }
+            Instruction::Cancel { order } => {
+                let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
+                self.cancel(slot, OrderChange::Cancelled);
+                push_with(results, || InstructionResult::Cancelled { orders: 1 });
+            }
+            _ => results.push(self.instruct_otherwise(signer, instruction, command)?),
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn instruct_otherwise(
+        &mut self,
+        signer: &Key,
+        instruction: &Instruction,
+        command: &[Instruction],
+    ) -> Answer {
         match *instruction {
             Instruction::Place { order } => self.place(signer, order, Tags::default()),
             Instruction::PlaceWith { order, ref options } => {
@@ -277,11 +313,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             Instruction::ProtectGroup { group, protection } => {
                 self.protect_group(group, protection)
             }
-            Instruction::Cancel { order } => {
-                let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
-                self.cancel(slot, OrderChange::Cancelled);
-                Ok(InstructionResult::Cancelled { orders: 1 })
-            }
+            Instruction::Cancel { .. } => unreachable!("it has a path of its own"),
             Instruction::CancelAll { market } => self.cancel_all(market),
             Instruction::Amend { order, price, size } => {
                 self.amend(order, price, size).inspect(|_| self.note_amendment(signer))
@@ -293,7 +325,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     }
 
     /// The account's open order of that name. One that cannot fill is removed, so that its client id is free.
-    #[inline]
+    #[inline(always)]
     pub fn find_open(&mut self, name: OrderRef) -> Result<Option<Slot>, NotNow> {
         let Some(slot) = self.owner.account.orders().find(name) else { return Ok(None) };
         let order = &self.owner.account.orders()[slot];
@@ -349,7 +381,14 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.out.removals.push((self.source.command, budget.spent()));
     }
 
+    #[inline(never)]
     pub fn place(&mut self, signer: &Key, order: NewOrder, tags: Tags) -> Answer {
+        self.place_inline(signer, order, tags)
+    }
+
+    /// Inlined where the order is known to be plain, it loses the branches that such an order never takes.
+    #[inline(always)]
+    fn place_inline(&mut self, signer: &Key, order: NewOrder, tags: Tags) -> Answer {
         let market = self.owner.shared.listings.market(order.market)?;
         check_form(&order, market)?;
         self.owner.account.key.require_market(order.market)?;
@@ -367,7 +406,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             self.check_value(&ticket)?;
             self.check_room(1)?;
             let (arrival, listings) = (self.arrival(false), &self.owner.shared.listings);
-            self.owner.account.add_order(Order::new(ticket, arrival, None), listings);
+            self.owner.account.add_order(&Order::new(ticket, arrival, None), listings);
             self.forward(ticket, None, None, Usd::ZERO, [false; 2]);
         } else {
             self.send(ticket, None)?;
@@ -382,7 +421,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     pub fn hold_again(&mut self, ticket: Ticket, retry_at: Option<Stamp>) {
         let arrival = self.round.arrival_at(0, self.out.requests.place);
         let order = Order::new(ticket, arrival, retry_at);
-        self.owner.account.add_order(order, &self.owner.shared.listings);
+        self.owner.account.add_order(&order, &self.owner.shared.listings);
         self.out.requests.edit(
             order.terms.market,
             Edit::Hold(Held::key_of(self.owner.id, &order), Held::of(&order)),
@@ -391,7 +430,7 @@ impl<'a, 'b> Admission<'a, 'b> {
 
     /// Checks a well-formed order as if `replaced` were gone, and sends it to its market. The market
     /// cuts a reduce-only one to the position that it finds.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &mut self,
         ticket: Ticket,
@@ -413,7 +452,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         if is_recorded {
             self.check_room(1)?;
             let arrival = self.arrival(is_early);
-            self.owner.account.add_order(Order::new(ticket, arrival, None), &shared.listings);
+            if !order.reduce_only {
+                self.owner.account.expect_orders(self.instructions_left);
+            }
+            self.owner.account.add_order(&Order::new(ticket, arrival, None), &shared.listings);
         } else {
             let rate = self.owner.account.quote(order.market).initial_margin(market);
             claim = margin_bound(order, limit, replaced, (market, rate));
@@ -440,7 +482,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn forward(
         &mut self,
         ticket: Ticket,
@@ -457,23 +499,24 @@ impl<'a, 'b> Admission<'a, 'b> {
             self.out.sequels.push((self.owner.id, Sequel::Left(ticket)));
         }
         self.in_flight.granted += grant;
-        let incoming = Incoming {
+        let (arrival, head_start) =
+            (self.arrival(false), if is_early { self.round.places } else { 0 });
+        self.out.requests.send(market, [may_fill, is_early], || Incoming {
             account: self.owner.id,
             key: self.owner.account.key,
             ticket,
             limit: price.unwrap_or_default(),
-            arrival: self.arrival(false),
-            head_start: if is_early { self.round.places } else { 0 },
+            arrival,
+            head_start,
             amends,
             grant,
             source: self.source,
             sender: self.sender,
             progress: None,
-        };
-        self.out.requests.send(incoming, may_fill);
+        });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn check_value(&self, ticket: &Ticket) -> Result<(), NotNow> {
         let market = ticket.order.market;
         let verdict = check_value(self.owner.shared, ticket, || self.owner.account.net(market));
@@ -486,7 +529,7 @@ impl<'a, 'b> Admission<'a, 'b> {
     }
 
     /// Returns the margin that no earlier order may need, unless this one only reduces.
-    #[inline]
+    #[inline(always)]
     fn check_margin(
         &mut self,
         order: &NewOrder,
@@ -495,36 +538,41 @@ impl<'a, 'b> Admission<'a, 'b> {
     ) -> Result<Usd, NotNow> {
         let listings = &self.owner.shared.listings;
         let (market, account) = (&listings[order.market], &self.owner.account);
-        let mut quote = account.quote(order.market);
+        let (before, position) = (account.quote(order.market), account.net(order.market));
+        let mut quote = before;
         replaced.inspect(|old| quote.discount(old));
-        let needs = needs_margin(order, limit, &mut quote, account.net(order.market), market);
+        let needs = needs_margin(order, limit, &mut quote, position, market);
         let is_unsettled = self.in_flight.unsettled.contains(&order.market);
         if !needs.map_err(|it| self.once_settled(order.market, it))? && !is_unsettled {
             return Ok(Usd::ZERO);
         }
-        let (extra, treasury) = (account.extra_reserve(&quote, listings), self.treasury);
+        let extra = quote.reserved(position.size, market) - before.reserved(position.size, market);
+        let treasury = self.treasury;
         let available = *self.available.get_or_insert_with(|| {
             let staged = self.owner.staged();
             staged.available(treasury, &staged.account.exposure(listings))
         });
-        let exposure = self.owner.account.exposure(listings);
-        let spare = available - exposure.required() - extra;
+        let spare = available - self.owner.account.exposure(listings).required() - extra;
         if spare >= self.in_flight.claimed {
             return Ok(spare + extra - self.in_flight.claimed);
         }
         if is_unsettled || spare + self.in_flight.may_free >= Usd::ZERO {
             return Err(NotNow::Waits);
         }
-        let then = Exposure { reserved: exposure.reserved + extra, ..exposure };
+        Err(self.why_short(extra).into())
+    }
+
+    /// The refusal of an order that would reserve `extra`, which is more than the account has.
+    #[inline(never)]
+    fn why_short(&mut self, extra: Usd) -> Refusal {
         let staged = self.owner.staged();
-        Err(staged
-            .check_new_risk(treasury, staged.account.cash, &then)
-            .expect_err("it is short")
-            .into())
+        let exposure = staged.account.exposure(&staged.shared.listings);
+        let then = Exposure { reserved: exposure.reserved + extra, ..exposure };
+        staged.check_new_risk(self.treasury, staged.account.cash, &then).expect_err("it is short")
     }
 
     /// Refuses unless the account may have so many `more` open orders.
-    #[inline]
+    #[inline(always)]
     pub fn check_room(&mut self, more: usize) -> Result<(), Refusal> {
         let open = self.owner.account.orders_with_legs() as usize + more;
         check_room(

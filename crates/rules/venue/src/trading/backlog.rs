@@ -2,16 +2,15 @@
 //!
 //! A command is authorised once, as it starts, and then gets exactly one result for each instruction.
 
-use wire::{Action, Instruction, Key, OrderId, Refusal};
+use wire::{Action, Instruction, Key, Refusal};
 
-use super::admission::Round;
 use crate::scopes::AccountRef;
 use crate::shards::ForAccount;
 use crate::state::account::AccountId;
 
 /// A command of an open account.
 #[derive(Clone, Copy)]
-pub(super) struct Queued<'a> {
+pub(crate) struct Queued<'a> {
     pub account: AccountId,
     pub command: u32,
     /// The place of its first instruction among all those of the block.
@@ -22,7 +21,7 @@ pub(super) struct Queued<'a> {
 
 /// The commands of one account that have yet to run.
 #[derive(Clone, Copy)]
-pub(super) struct Backlog<'a> {
+pub(crate) struct Backlog<'a> {
     account: AccountId,
     commands: &'a [Queued<'a>],
     /// How many instructions of the first have run.
@@ -100,13 +99,10 @@ impl<'a> Backlog<'a> {
         self.commands.split_off_first()
     }
 
-    /// Each has the id that it would give an order.
+    /// Each command's instructions, and the place of the first.
     #[inline]
-    pub fn instructions(&self, round: &Round) -> impl Iterator<Item = (&'a Instruction, OrderId)> {
-        self.commands.iter().flat_map(|it| {
-            let instructions = it.action.instructions();
-            instructions.iter().zip(it.place..).map(|(it, place)| (it, round.id_at(place)))
-        })
+    pub fn batches(&self) -> impl Iterator<Item = (&'a [Instruction], u32)> {
+        self.commands.iter().map(|it| (it.action.instructions(), it.place))
     }
 
     /// After a round, in which it has run some of its steps. Counting them again could take long.

@@ -141,7 +141,7 @@ impl Exchange<'_> {
             let open = account.open_legs(fill.entry).find(|it| Held::of(&it.1).is_stop == is_stop);
             if let Some((slot, old)) = open {
                 let new = old.with_size((old.terms.size + fill.size).min(Size::MAX));
-                account.change_order(slot, new, &self.shared.listings);
+                account.change_order(slot, &new, &self.shared.listings);
                 let (order, change) = (new.view(), OrderChange::Amended);
                 context.emit(Event::Order { account: account.key, order, change });
             } else {
@@ -160,7 +160,7 @@ impl Exchange<'_> {
         let ticket = Ticket { id: leg, order, filled: Size::ZERO, fired: false, tags };
         let held = Order::new(ticket, counts.arrivals, None);
         self.edit_orders(context, id, |owner, context, requests| {
-            owner.account.add_order(held, &owner.shared.listings);
+            owner.account.add_order(&held, &owner.shared.listings);
             owner.attach(leg, &order, Attachment { entry: Some(entry), ..Attachment::default() });
             requests.edit(order.market, Edit::Hold(Held::key_of(id, &held), Held::of(&held)));
             let account = owner.account.key;

@@ -11,9 +11,10 @@ use super::fills::{Deal, Party};
 use super::form::needs_margin;
 use super::matcher::{Company, Matcher};
 use super::participant::Participant;
-use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
+use crate::math::{divide, magnitude, mul_div_ceil, share_floor, value_floor};
 use crate::parts::Treasury;
 use crate::state::account::AccountId;
+use crate::state::collections::push_with;
 use crate::state::stake::{Exposure, Stake};
 
 /// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
@@ -136,28 +137,30 @@ impl Matcher<'_> {
     fn judged(&mut self, id: AccountId) -> (&Participant, &Start) {
         let place = self.join(id);
         let start = self.sheet.participants[place].start.unwrap_or_else(|| {
-            self.sheet.starts.push(self.start_of(id));
+            let start = self.start_of(id);
+            push_with(&mut self.sheet.starts, || start);
             self.sheet.starts.len() as u32 - 1
         });
         self.sheet.participants[place].start = Some(start);
         (&self.sheet.participants[place], &self.sheet.starts[start as usize])
     }
 
+    #[inline(always)]
     fn start_of(&self, id: AccountId) -> Start {
         let owner = self.account(id);
         let whole = owner.account.exposure(&self.shared.listings);
-        let here = owner.account.stake(self.id()).exposure(self.market);
+        let here = owner.account.exposure_in(self.market);
         let mut start = Start { here, elsewhere: whole - here, share: None };
         let Company::Shared { markets, grants, .. } = self.company else { return start };
         let grant = grants.binary_search_by_key(&id, |it| it.account).ok().map(|it| &grants[it]);
         let (incoming, granted) = grant.map_or((0, Usd::ZERO), |it| (it.markets, it.total));
-        let count = markets.min(owner.account.quote_count() + incoming) as i128;
+        let count = markets.min(owner.account.quote_count() + incoming);
         if count > 1 {
             let available = owner.with_staged(|it| it.available(self.treasury, &whole));
             // Each market bears a shortfall whole.
             let spare = available - whole.required() - granted;
-            let unrealised = Usd((whole.unrealised - whole.at_risk).0 / count);
-            start.share = Some(Share { spare: spare.min(Usd(spare.0 / count)), unrealised });
+            let unrealised = divide(whole.unrealised - whole.at_risk, count);
+            start.share = Some(Share { spare: spare.min(divide(spare, count)), unrealised });
         }
         start
     }

@@ -12,6 +12,7 @@ use crate::state::stake::{NetPosition, Quote};
 /// The most that may rest at one price, or on one side for one account.
 pub(super) const RESTING_MAX: Size = Size(10 * Size::MAX.0);
 
+#[inline(always)]
 pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), Refusal> {
     if market.status == MarketStatus::Delisted {
         return Err(Refusal::MarketDelisted);
@@ -26,6 +27,7 @@ pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), R
     order.trigger.map(trigger_mark).map_or(Ok(()), check_price)
 }
 
+#[inline(always)]
 pub(super) fn check_size(size: Size, market: &MarketState) -> Result<(), Refusal> {
     let lot = market.terms.lot;
     if !(Size(1)..=Size::MAX).contains(&size) {
@@ -35,6 +37,7 @@ pub(super) fn check_size(size: Size, market: &MarketState) -> Result<(), Refusal
 }
 
 /// A tick that is wider than the band could leave no price to trade at, so it is waived.
+#[inline(always)]
 pub(super) fn check_limit(price: Price, market: &MarketState) -> Result<(), Refusal> {
     let (tick, mark) = (market.terms.tick, market.mark());
     check_price(price)?;
@@ -58,7 +61,7 @@ pub(super) fn can_rest(order: &NewOrder) -> bool {
 }
 
 /// The worst price that `order` may fill at, if the market can take it now.
-#[inline]
+#[inline(always)]
 pub(super) fn limit_for(order: &NewOrder, market: &MarketState) -> Result<Price, Refusal> {
     market.require_open()?;
     let limit = match order.kind {
@@ -73,7 +76,7 @@ pub(super) fn limit_for(order: &NewOrder, market: &MarketState) -> Result<Price,
 }
 
 /// An order is judged with what it has filled, and not again once it has fired.
-#[inline]
+#[inline(always)]
 pub(super) fn check_value(
     shared: &Shared,
     Ticket { order, filled, fired, .. }: &Ticket,
@@ -90,7 +93,7 @@ pub(super) fn check_value(
 }
 
 /// Adds an order to `quote`. It needs initial margin unless, with the others on its side, it only reduces.
-#[inline]
+#[inline(always)]
 pub(super) fn needs_margin(
     order: &NewOrder,
     limit: Price,

@@ -10,11 +10,11 @@
 //! ends reduce-only orders with their position. An order's `options` give it `brackets`, a `trailing`
 //! trigger, an expiry among the `alarms`, or one of the `groups`, which may have `protection`.
 
-mod admission;
+pub(crate) mod admission;
 pub(crate) mod agents;
 pub(crate) mod alarms;
 mod amendment;
-mod backlog;
+pub(crate) mod backlog;
 mod brackets;
 pub(crate) mod clearing;
 pub(crate) mod deposits;

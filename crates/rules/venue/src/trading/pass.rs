@@ -20,7 +20,9 @@ use crate::state::book::Book;
 use crate::warm::ahead;
 
 /// So many jobs take about as long as a trip to memory.
-const WARM_GAP: usize = 2;
+const WARM_GAP: usize = 3;
+/// After so many of a market's jobs, both sides of its book are likely to be in the cache.
+const BUSY_FROM: usize = 6;
 /// The runner counts in microseconds, which are about this many of a job's steps.
 const STEPS_PER_MICROSECOND: usize = 2;
 
@@ -28,6 +30,9 @@ const STEPS_PER_MICROSECOND: usize = 2;
 pub(crate) trait Job: Send {
     /// How many pointers [`warm`](Self::warm) follows, one after another.
     const WARM_STAGES: usize = 0;
+
+    /// How many of the first stages fetch only what most jobs of a market share.
+    const BOOK_STAGES: usize = 0;
 
     fn market(&self) -> MarketId;
 
@@ -297,11 +302,17 @@ fn warm_ahead<J: Job>(jobs: &[Routed<J>], place: usize, matcher: &Matcher, later
         |stage, place| {
             let (route, job) = &jobs[place];
             let book = book_of(route.market, (matcher.id(), matcher.book), later);
+            let is_busy = || place >= BUSY_FROM && jobs[place - BUSY_FROM].0.market == route.market;
             match stage {
                 0 => {
                     table::prefetch::<J>(job);
                     table::prefetch(&book.depth);
+                    if route.steps > 1 {
+                        book.warm_for_trade();
+                        table::prefetch(&matcher.shared.listings[route.market]);
+                    }
                 }
+                _ if stage <= J::BOOK_STAGES && route.steps == 1 && is_busy() => {}
                 _ => job.warm(stage - 1, route.steps, book, matcher.traders),
             }
         },

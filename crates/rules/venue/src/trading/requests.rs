@@ -19,6 +19,7 @@ use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::collections::push_with;
 use crate::state::depth::Maker;
+use crate::state::level::End;
 use crate::state::open_orders::Slot;
 use crate::state::orders::{Order, Ticket};
 use crate::state::stops::{Due, Held, HeldKey};
@@ -100,23 +101,28 @@ impl Requests {
         jobs.extend(routes.zip(&mut self.list));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn edit(&mut self, market: MarketId, edit: Edit) {
         self.routes.push(Route { market, steps: 1, is_early: true, turn: 0 });
         push_with(&mut self.list, || Request::Edit(market, edit));
     }
 
-    #[inline]
-    pub fn send(&mut self, order: Incoming, may_fill: bool) {
-        let (market, steps) = (order.ticket.order.market, if may_fill { TAKER_STEPS } else { 1 });
-        let is_early = order.head_start > 0;
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        market: MarketId,
+        [may_fill, is_early]: [bool; 2],
+        order: impl FnOnce() -> Incoming,
+    ) {
+        let steps = if may_fill { TAKER_STEPS } else { 1 };
         self.routes.push(Route { market, steps, is_early, turn: FIRST_ORDER + self.place });
-        self.list.push(Request::Incoming(order));
+        push_with(&mut self.list, || Request::Incoming(order()));
     }
 }
 
 impl Job for Request {
     const WARM_STAGES: usize = 4;
+    const BOOK_STAGES: usize = 2;
 
     fn market(&self) -> MarketId {
         match self {
@@ -149,15 +155,17 @@ impl Job for Request {
     #[inline(always)]
     fn warm(&self, stage: usize, steps: u8, book: &Book, traders: &Traders) {
         match self {
-            Self::Edit(_, Edit::Shrink { maker, .. }) => book.warm(stage, maker.side, maker.price),
+            Self::Edit(_, Edit::Shrink { maker, .. }) => {
+                book.warm(stage, maker.side, maker.price, End::Oldest)
+            }
             Self::Incoming(it) if steps == TAKER_STEPS => match stage {
                 0 => traders.accounts.warm_row(it.account),
                 1 => traders.accounts[it.account].warm_position(it.ticket.order.market),
-                2 => table::prefetch(&book.holders),
-                _ => book.holders.warm(),
+                2 => book.holders.warm(),
+                _ => {}
             },
             Self::Incoming(it) if it.ticket.order.trigger.is_none() => {
-                book.warm(stage, it.ticket.order.side, it.limit);
+                book.warm(stage, it.ticket.order.side, it.limit, End::Newest);
             }
             _ => {}
         }
@@ -214,7 +222,7 @@ impl Edit {
 
 impl AccountMut<'_> {
     /// Leaves an order with `size`, and returns it. The caller announces it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn shrink_order(
         &mut self,
         requests: &mut Requests,
@@ -225,7 +233,10 @@ impl AccountMut<'_> {
         if let Some(edit) = Edit::for_shrinking(self.id, &order, size) {
             requests.edit(order.terms.market, edit);
         }
-        self.account.change_order(slot, order.with_size(size), &self.shared.listings);
+        match size {
+            Size::ZERO => self.account.remove_order(slot, &self.shared.listings),
+            _ => self.account.change_order(slot, &order.with_size(size), &self.shared.listings),
+        }
         if self.account.has_exits()
             && !order.terms.reduce_only
             && self.account.quote(order.terms.market).open == 0
@@ -250,7 +261,11 @@ impl AccountMut<'_> {
         if self.account.keeps_more_of(&order) {
             self.detach(&order.ticket());
         }
-        context.emit(Event::Order { account: self.account.key, order: order.view(), change });
+        push_with(&mut context.events, || Event::Order {
+            account: self.account.key,
+            order: order.view(),
+            change,
+        });
     }
 }
 

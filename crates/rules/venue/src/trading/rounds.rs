@@ -216,15 +216,7 @@ impl Exchange<'_> {
                         SENDER_STAGES,
                         1,
                         #[inline(always)]
-                        |stage, place| {
-                            let next = &backlogs[place];
-                            shard.warm_sender(
-                                stage,
-                                next.account(),
-                                next.instructions(round),
-                                books,
-                            );
-                        },
+                        |stage, place| shard.warm_sender(stage, &backlogs[place], round),
                     );
                 }
                 let owner = shard.account_mut(backlogs[place].account());

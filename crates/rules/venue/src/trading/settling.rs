@@ -203,6 +203,12 @@ impl Shard<'_, '_> {
             if participant.has_filled() {
                 account.warm_change(participant.stake.position.net());
             }
+            account.warm_quote(participant.stake.position.market);
+            account.orders().warm();
+            participant
+                .orders
+                .first()
+                .inspect(|it| account.orders().warm_cells_named(OrderRef::Id(it.id)));
         } else if let Some(order) = participant.orders.first() {
             account
                 .orders()
@@ -241,13 +247,13 @@ impl Changing<'_> {
         if participant.has_filled() {
             totals.positions += u64::from(position.size != Size::ZERO);
             totals.positions -= u64::from(account.net(position.market).size != Size::ZERO);
-            account.set_position(position, &shared.listings);
             account.cash += participant.cash - participant.cash_before;
         }
         if participant.traded > Usd::ZERO {
             account.volume.add(participant.traded, shared.now);
         }
-        participant.orders.iter().for_each(|order| account.put_order(*order, &shared.listings));
+        let (listings, filled) = (&shared.listings, participant.has_filled().then_some(position));
+        account.change_stake(&listings[position.market], filled, &participant.orders, listings);
 
         // The exits that have ended are removed later, as any void order is.
         let mut voided = 0;

@@ -133,11 +133,17 @@ impl AccountMut<'_> {
     }
 
     /// Called before an account acts too, as its switch may be behind many others.
+    #[inline]
     pub(super) fn fire_switch_if_due(&mut self, context: &mut Context) {
         if let Some(at) = self.account.cancel_at.filter(|at| *at <= self.shared.now) {
-            let until = self.shared.refuses_until(at);
-            self.queue_switch(until.and(Some(at)), until);
-            self.void_all_orders(context, OrderChange::DeadMansSwitch);
+            self.fire_switch(context, at);
         }
+    }
+
+    #[cold]
+    fn fire_switch(&mut self, context: &mut Context, at: Stamp) {
+        let until = self.shared.refuses_until(at);
+        self.queue_switch(until.and(Some(at)), until);
+        self.void_all_orders(context, OrderChange::DeadMansSwitch);
     }
 }

@@ -161,7 +161,7 @@ impl Exchange<'_> {
             if moved != trigger {
                 // With its old arrival, it would fire for a level that the mark left before it moved there.
                 let new = Order { arrival, terms: NewOrder { trigger: moved, ..old.terms }, ..old };
-                owner.account.change_order(slot, new, &owner.shared.listings);
+                owner.account.change_order(slot, &new, &owner.shared.listings);
                 requests.edit(market, Edit::LetGo(Held::key_of(id, &old)));
                 requests.edit(market, Edit::Hold(Held::key_of(id, &new), Held::of(&new)));
                 let (order, change) = (new.view(), OrderChange::Amended);

@@ -77,11 +77,12 @@ impl AccountMut<'_> {
     /// cancels, it never has more than its limit, open and void together.
     #[inline]
     pub(super) fn make_room(&mut self, context: &mut Context, requests: &mut Requests) {
-        self.remove_void(context, requests, &mut Budget::new(1));
+        if self.account.orders().len() > self.account.open_orders {
+            self.remove_void(context, requests, &mut Budget::new(1));
+        }
     }
 
     /// Removes its void orders, and returns whether the last of them is gone.
-    #[inline]
     fn remove_void(
         &mut self,
         context: &mut Context,
