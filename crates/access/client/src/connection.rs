@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
-use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
+use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, ServerInfo, Stamp, decode, encode};
 
 use crate::congestion::Trade;
 use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber};
@@ -68,6 +68,12 @@ impl Endpoint {
 impl From<&ReplicaInfo> for Endpoint {
     fn from(replica: &ReplicaInfo) -> Self {
         Self { address: replica.client_address.clone(), identity: Some(replica.identity) }
+    }
+}
+
+impl From<&ServerInfo> for Endpoint {
+    fn from(server: &ServerInfo) -> Self {
+        Self { address: server.client_address.clone(), identity: Some(server.identity) }
     }
 }
 

@@ -11,6 +11,7 @@ pub mod operators_file;
 pub mod ownership;
 mod plan;
 mod ports;
+pub mod servers_file;
 mod site;
 mod supervisor;
 

@@ -68,6 +68,7 @@ impl Plan {
             later: Default::default(),
             added_links: vec![],
             later_operators: Default::default(),
+            servers: Default::default(),
             founding_version: Some(Version::CURRENT),
         };
         let paths = crate::site::Paths(folder);

@@ -27,6 +27,7 @@ pub fn read_deployment(path: &Path) -> Result<Deployment> {
     let deployment = Deployment::from_toml(&read_config(path)?).map_err(bad_config(path))?;
     Ok(Deployment {
         later_operators: crate::operators_file::read(path, &deployment)?,
+        servers: crate::servers_file::read(path, deployment.id)?,
         ..deployment
     })
 }

@@ -164,6 +164,7 @@ pub fn join(id: DeploymentId, charters: Vec<Charter>) -> Result<Deployment> {
         later: Default::default(),
         added_links: vec![],
         later_operators: Default::default(),
+        servers: Default::default(),
         founding_version: Some(Version::CURRENT),
     };
     for home in homes {

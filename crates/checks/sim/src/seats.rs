@@ -89,6 +89,7 @@ impl Cluster {
             ledger,
             replica,
             identity,
+            server_updates: None,
             link_keys: Arc::new(
                 key_sets.map(|set| key(&set, ledger, replica.index())).collect::<Vec<_>>(),
             ),

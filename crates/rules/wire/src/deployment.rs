@@ -46,6 +46,10 @@ pub struct Deployment {
     #[serde(skip)]
     #[borsh(skip)]
     pub later_operators: BTreeMap<String, KeySet>,
+    /// The observers and feed servers, which are kept beside the deployment file too.
+    #[serde(skip)]
+    #[borsh(skip)]
+    pub servers: Servers,
     /// The version of the rules that its ledgers are founded on. Replicas compare founding states, so it
     /// never changes. A deployment of release 0.4.0 or earlier has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -294,12 +298,14 @@ pub fn check_replicas(replicas: &[ReplicaInfo]) -> Result<(), Refusal> {
     check_keys(&replicas.iter().map(|replica| replica.identity).collect::<Vec<_>>())?;
     let mut addresses =
         replicas.iter().flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address]);
-    addresses.try_for_each(|address| {
-        let sound = address.rsplit_once(':').is_some_and(|(host, port)| {
-            (1..=255).contains(&host.len()) && port.parse::<u16>().is_ok()
-        });
-        Refusal::unless(sound, format_args!("the address {address:?} is not host:port"))
-    })
+    addresses.try_for_each(|it| check_address(it))
+}
+
+pub(crate) fn check_address(address: &str) -> Result<(), Refusal> {
+    let sound = address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| (1..=255).contains(&host.len()) && port.parse::<u16>().is_ok());
+    Refusal::unless(sound, format_args!("the address {address:?} is not host:port"))
 }
 
 fn check_list<'a>(

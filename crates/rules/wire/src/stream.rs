@@ -154,6 +154,22 @@ pub enum Request {
     Read(Question),
     /// To a gateway. Answered by `Replicas`.
     Replicas { challenge: Hash },
+    /// To a replica. Answered by `Servers`. Believe the entries that three replicas list.
+    Servers,
+    /// To a replica. Answered by `Challenge`, for one `Identify` on this connection.
+    Challenge,
+    /// From a listed server, which has signed a [`ServerGreeting`]. Answered by `Accepted`. The replica
+    /// then ends any other connection before this one.
+    Identify { key: Key, signature: Signature },
+    /// From an observer, after `Identify`, to every replica about once a second. Answered by `Accepted`.
+    Kept(Kept),
+    /// To a replica. Answered by its recent `Fingerprint`s, and then by each new one.
+    Fingerprints,
+    /// `Log` with no `after`, but from the snapshot that the replica began with after a restore or
+    /// an upgrade. `records_gone` means that it has none.
+    LogFromBase,
+    /// Answered by `View`, at this block or a later one, or by `unavailable` after two seconds.
+    QueryAfter { query: Query, block: u64 },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -258,6 +274,10 @@ pub enum Response {
     SignedReceipt(AbridgedAnswer),
     SignedAnswer(SignedAnswer),
     Replicas(ReplicaEvidence),
+    Servers(LedgerServers),
+    Challenge(Hash),
+    Accepted,
+    Fingerprint(Fingerprint),
 }
 
 impl Response {

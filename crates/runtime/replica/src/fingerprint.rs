@@ -3,27 +3,43 @@
 //! Every replica hashes the same things at the same blocks: what each second's blocks did, which
 //! is cheap and catches whatever a client could have seen, and at each cut the whole state.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 use wire::{BlockInfo, Hash, Span, Stamp};
+pub use wire::{Fingerprint, FingerprintSubject as Subject};
 
 const EFFECTS_PERIOD: Span = Span::seconds(1);
+/// About two minutes of a busy ledger's hashes.
+const RECENT_MAX: usize = 256;
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Fingerprint {
-    pub block: u64,
-    pub subject: Subject,
-    pub hash: Hash,
+/// A replica's last fingerprints, for observers to compare with.
+#[derive(Default)]
+pub struct Recent {
+    kept: VecDeque<Fingerprint>,
+    /// How many there have ever been.
+    count: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-pub enum Subject {
-    Effects = 0,
-    /// Released programs send 1, for a hash that is made in another way.
-    State = 2,
+impl Recent {
+    pub fn add(&mut self, own: Fingerprint) {
+        if self.kept.len() == RECENT_MAX {
+            self.kept.pop_front();
+        }
+        self.kept.push_back(own);
+        self.count += 1;
+    }
+
+    pub fn forget(&mut self) {
+        self.kept.clear();
+    }
+
+    /// Those that follow the first `seen`, which then counts them all.
+    pub fn since(&self, seen: &mut usize) -> Vec<Fingerprint> {
+        let unseen = self.count - std::mem::replace(seen, self.count);
+        self.kept.range(self.kept.len().saturating_sub(unseen)..).copied().collect()
+    }
 }
 
 /// Where a replica's own fingerprints go.

@@ -36,6 +36,7 @@ mod notices;
 mod peers;
 mod pulls;
 mod records;
+mod reports;
 mod routes;
 mod run;
 mod serve;

@@ -16,7 +16,8 @@ use crate::anchor::Anchor;
 use crate::execute::Head;
 use crate::metrics::Metrics;
 use crate::pulls::Pulls;
-use crate::{Config, config};
+use crate::reports::Reports;
+use crate::{Config, config, fingerprint};
 
 /// How long a [barrier](Node::barrier) may wait for a leader and for execution.
 const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
@@ -40,6 +41,8 @@ pub struct Node {
     pub prepared_at: [AtomicU64; wire::KEYS],
     pub pulls: parking_lot::Mutex<Pulls>,
     pub anchor: Anchor,
+    pub reports: Reports,
+    pub fingerprints: watch::Sender<fingerprint::Recent>,
     pub metrics: Arc<Metrics>,
 }
 

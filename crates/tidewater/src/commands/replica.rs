@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cluster::keys;
+use cluster::{keys, servers_file};
 use host::Host;
 use operations::proposal::Proposal;
 use replica::limits::{CONNECTIONS_MIN, FILES_RESERVED, connections_within};
@@ -93,6 +93,7 @@ impl Replica {
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {
             ledger,
+            server_updates: Some(servers_file::watch(&self.deployment.path, &deployment)),
             deployment: Arc::new(deployment),
             replica,
             identity,

@@ -43,6 +43,7 @@ async fn run_replica(site: &Site, process: Process, mut stop: watch::Receiver<()
         ledger,
         replica,
         identity: keys::read(&key_folder.identity_path()).unwrap(),
+        server_updates: None,
         link_keys: Arc::new(key_folder),
         folder: site.data(process),
         options: replica::Options::default(),

@@ -296,6 +296,13 @@ impl Session {
             | Request::Supported
             | Request::Shed { .. }
             | Request::Log { .. }
+            | Request::LogFromBase
+            | Request::QueryAfter { .. }
+            | Request::Servers
+            | Request::Challenge
+            | Request::Identify { .. }
+            | Request::Kept(_)
+            | Request::Fingerprints
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }

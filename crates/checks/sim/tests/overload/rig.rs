@@ -205,6 +205,7 @@ async fn start_ledger<R: Rules>(
             ledger,
             replica: ReplicaId(seat as u8),
             identity: key("identity", ledger, seat),
+            server_updates: None,
             link_keys: Arc::new(vec![key("link", ledger, seat)]),
             folder: "data".into(),
             options: replica::Options::default(),

@@ -47,6 +47,7 @@ impl Ledgers {
                 ledger,
                 replica: ReplicaId(seat as u8),
                 identity: key("identity", ledger, seat),
+                server_updates: None,
                 link_keys: Arc::new(vec![key("link", ledger, seat)]),
                 folder: "data".into(),
                 options: replica::Options { monitoring: false, ..Default::default() },

@@ -45,6 +45,7 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                             let connection = Arc::new_cyclic(|own| Connection {
                                 id,
                                 caller: caller(&from, own.clone()),
+                                identity: Default::default(),
                                 outbox: Outbox::new(unsent.sibling()),
                                 feeds: feeds.sibling(),
                                 streams: streams.sibling(),
@@ -76,9 +77,12 @@ fn caller(address: &str, connection: Weak<Connection>) -> Caller {
     Caller::new(address, move || connection.upgrade().iter().for_each(|it| it.outbox.cut_off()))
 }
 
-/// Ends the connection that has been silent longest, sparing subscribers while there are others.
+/// Ends the connection that has been silent longest, sparing servers and then subscribers while there
+/// are others.
 fn evict(open: &mut BTreeMap<u64, Arc<Connection>>) {
-    let idlest = open.values().min_by_key(|it| (it.has_subscriptions(), it.heard_at.load(Relaxed)));
+    let idlest = open.values().min_by_key(|it| {
+        (it.identity.get().is_some(), it.has_subscriptions(), it.heard_at.load(Relaxed))
+    });
     if let Some(connection) = idlest.map(|it| it.id).and_then(|id| open.remove(&id)) {
         connection.outbox.cut_off();
     }

@@ -12,6 +12,7 @@ mod log;
 mod reads;
 mod recent;
 mod revocations;
+mod servers;
 mod session;
 mod streams;
 mod subscribers;

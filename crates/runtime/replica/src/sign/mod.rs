@@ -22,7 +22,7 @@ pub use notary::{Finals, certified_block};
 use states::States;
 
 use crate::execute::Executed;
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Fingerprint, Recent};
 use crate::lead;
 use crate::node::Node;
 use crate::peers::{Note, Signing};
@@ -88,12 +88,14 @@ impl Signer {
             News::PeerFingerprint(from, theirs) => self.compare(from, theirs),
             News::Fingerprint(own) if self.node.require_sound().is_ok() => {
                 Note::Fingerprint(own).broadcast(&self.node);
+                self.node.fingerprints.send_modify(|recent| recent.add(own));
                 self.compare(self.node.config.replica, own);
             }
             News::Fingerprint(_) => {}
             News::Restored => {
                 self.notary.forget();
                 self.states.forget();
+                self.node.fingerprints.send_modify(Recent::forget);
                 self.comparison = Comparison::new(self.node.config.replica);
             }
         }

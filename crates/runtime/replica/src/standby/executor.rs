@@ -27,6 +27,7 @@ pub async fn start<R: Rules>(
         ledger: standby.ledger,
         replica: ReplicaId(0),
         identity: SecretKey::from_phrase("standby"),
+        server_updates: None,
         link_keys: Arc::new(Vec::new()),
         folder: standby.folder.clone(),
         options: crate::Options::default(),

@@ -94,6 +94,7 @@ impl Group {
                 ledger,
                 replica: ReplicaId(seat as u8),
                 identity: key("identity", ledger, seat),
+                server_updates: None,
                 link_keys: ring.clone(),
                 folder: "data".into(),
                 options,

@@ -15,6 +15,7 @@ const SHARED: &[&str] = &[
     "limits",
     "metrics",
     "pulls",
+    "reports",
 ];
 
 /// Each other module, and all else that it may import. It must come after those.

@@ -19,6 +19,7 @@ mod paths;
 mod reads;
 mod records;
 mod revocations;
+mod servers;
 mod sick;
 mod slow;
 mod snapshots;
