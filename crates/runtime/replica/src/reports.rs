@@ -3,13 +3,22 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use wire::{Kept, Key, LedgerServers};
+use wire::{Kept, Key, LedgerServers, Span};
+
+/// Observers report about once a second.
+const SILENCE_MAX: Span = Span::seconds(10);
 
 #[derive(Clone)]
 pub struct Report {
     pub kept: Kept,
     /// On the boot-time clock.
     pub heard_at: u64,
+}
+
+impl Report {
+    pub fn is_following(&self, now: u64) -> bool {
+        self.kept.synced.is_some() && Span(now.saturating_sub(self.heard_at)) <= SILENCE_MAX
+    }
 }
 
 #[derive(Default)]

@@ -77,6 +77,8 @@ pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
     let offset = node.ledger_clock().map(|it| it.0 as f64 - node.host.clock.wall_micros() as f64);
     let active = head.as_ref().map_or(f64::NAN, |head| head.version.number().into());
     let supported = node.config.options.version_max.number().into();
+    let reports = node.reports.of(&node.config.servers());
+    let following = reports.iter().flatten().filter(|it| it.is_following(node.now())).count();
     let readings = [
         (
             "sound",
@@ -103,6 +105,12 @@ pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
         ("log_index", "The last entry in the log", progress.last_index as f64),
         ("executed_index", "The last block executed", status.executed.number as f64),
         ("snapshot_index", "The last entry in the snapshot", progress.snapshot_index as f64),
+        ("observers_listed", "The observers in its list of servers", reports.len() as f64),
+        (
+            "observers_following",
+            "Those that have reported in the last 10 s, and have a copy of the ledger",
+            following as f64,
+        ),
         (
             "block_age_seconds",
             "Time since a block was executed. An idle ledger has one each pace",
