@@ -36,6 +36,28 @@ tests:
           - labels: ALERTS{alertname="TidewaterLinkStale", alertstate="firing", ledger="tidewater", peer="ferrow", severity="critical"}
             value: 1
 
+  - name: one silent observer is a warning, and two are critical
+    interval: 5s
+    input_series:
+      - series: tidewater_observers_listed{ledger="ferrow", instance="a"}
+        values: 2x40
+      - series: tidewater_observers_following{ledger="ferrow", instance="a"}
+        values: 2 1x19 0x19
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 60s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 90s
+        exp_samples:
+          - labels: ALERTS{alertname="TidewaterObserverSilent", alertstate="firing", ledger="ferrow", severity="warning"}
+            value: 1
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 180s
+        exp_samples:
+          - labels: ALERTS{alertname="TidewaterNoObserver", alertstate="firing", ledger="ferrow", severity="critical"}
+            value: 1
+
   - name: the last relay is an alert, and one of two is not
     interval: 5s
     input_series:

@@ -151,6 +151,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot keep records"
           action: "Free space on its disk before its log fails too, or lower --records-mib."
+      - alert: TidewaterObserverSilent
+        expr: max by (ledger) (tidewater_observers_following) < max by (ledger) (tidewater_observers_listed) and max by (ledger) (tidewater_observers_following) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "An observer of {{ $labels.ledger }} does not follow it"
+          action: "`tidewater doctor` names it. Start it again, or replace it in the list of servers."
+      - alert: TidewaterNoObserver
+        expr: max by (ledger) (tidewater_observers_following) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Nothing keeps the records of {{ $labels.ledger }}"
+          action: "Start an observer before tidewater_held_bytes reaches tidewater_held_bytes_max, or the records will have a gap. Trading goes on."
+      - alert: TidewaterHeldLogFull
+        expr: tidewater_held_bytes > tidewater_held_bytes_max / 2 or increase(tidewater_hold_failures_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot hold much more log for its observers"
+          action: "Start the observer that is behind, or take it off the list. Free space on this disk, or raise --held-mib."
       - alert: TidewaterClockAdrift
         expr: abs(tidewater_clock_offset_seconds) > 5
         for: 5m

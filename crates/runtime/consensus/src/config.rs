@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::tls::{Identity, PublicKey};
 
-use crate::StartError;
+use crate::{Position, StartError};
 
 /// Replicas in a group.
 pub const SEATS: usize = 5;
@@ -42,6 +42,8 @@ pub struct Config {
     pub listen: String,
     /// Holds the log, the vote and the snapshots.
     pub folder: PathBuf,
+    /// What it goes by until [`Consensus::hear_of_observers`](crate::Consensus::hear_of_observers).
+    pub observers: Observers,
     pub tuning: Tuning,
 }
 
@@ -62,6 +64,18 @@ impl Config {
     }
 }
 
+/// The last entry that the group's observers have synced. Of one that is silent, nothing is assumed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Observers {
+    pub slowest: Position,
+    pub furthest: Position,
+}
+
+impl Observers {
+    /// A group with no observers holds nothing.
+    pub const NONE: Self = Self { slowest: Position::END, furthest: Position::END };
+}
+
 /// Settings that trade time and space. None of them bears on safety.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
@@ -72,10 +86,12 @@ pub struct Tuning {
     /// The least log that is kept for replicas which fall behind. A large state stretches it to a
     /// quarter of a snapshot's size.
     pub log_kept_bytes: u64,
+    /// The most log that is held beyond that for observers, or else 2 GiB and a tenth of the free disk.
+    pub held_bytes_max: Option<u64>,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(250), log_kept_bytes: 32 << 20 }
+        Self { silence: Duration::from_millis(250), log_kept_bytes: 32 << 20, held_bytes_max: None }
     }
 }

@@ -19,7 +19,7 @@ use crate::node::{Node, Note};
 use crate::standby::{Shipper, Unshipped};
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Position, Progress, Refusal, SEATS, Seat};
-use crate::{Readiness, StartError, StateMachine, Status, Vitals};
+use crate::{Held, Observers, Readiness, StartError, StateMachine, Status, Vitals};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
@@ -171,6 +171,21 @@ impl Consensus {
     /// Starts sending a standby the entries `after` its last, or else a snapshot and those after that.
     pub fn ship(&self, after: Option<Position>) -> Result<Shipper, Unshipped> {
         Shipper::new(self.node.clone(), after)
+    }
+
+    /// The same from the base: the snapshot from just before an upgrade, a restore or an override, which
+    /// is kept until every observer has passed it.
+    pub async fn ship_from_base(&self) -> Result<Shipper, Unshipped> {
+        Shipper::from_base(self.node.clone()).await
+    }
+
+    /// Says how far the observers have come. Purged entries are held until they all have them.
+    pub fn hear_of_observers(&self, observers: Observers) {
+        self.node.hold.hear(observers);
+    }
+
+    pub fn held(&self) -> Held {
+        self.node.hold.held()
     }
 
     /// Stops, and waits until the folder and the port are free.

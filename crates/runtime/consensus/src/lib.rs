@@ -10,6 +10,7 @@
 //! | `config`, `error`, `machine`, `status` | The public types |
 //! | `format` | Entries, votes and labels, as stored and sent |
 //! | `disk` | The data folder |
+//! | `hold` | The purged entries that an observer still needs |
 //! | `net` | Who the peers are, what is said to them, and the connections that say it |
 //! | `leadership` | Who should lead |
 //! | `raft` | The log and the state machine that `openraft` drives |
@@ -30,6 +31,7 @@ mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handle;
+mod hold;
 mod leadership;
 mod machine;
 mod net;
@@ -43,13 +45,14 @@ pub mod standby;
 mod status;
 mod supervisor;
 
-pub use config::{Config, Member, SEATS, Seat, Tuning};
+pub use config::{Config, Member, Observers, SEATS, Seat, Tuning};
 pub use disk::folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use disk::memo::{FILE as ROSTER_FILE, RETIRED};
 pub use disk::ownership::{DRILL, REHEARSAL, mark_rehearsal, require_own_folder};
 pub use error::{Refusal, StartError};
 pub use format::skip::{TERMS_SKIPPED, has_skipped};
 pub use handle::Consensus;
+pub use hold::Held;
 pub use machine::{
     Checker, Cut, CutSlot, Cuts, Disowned, Entry, Position, Preview, Saved, StateHash, StateMachine,
 };

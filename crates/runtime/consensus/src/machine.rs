@@ -28,6 +28,11 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Past every entry.
+    pub const END: Self = Self { term: u64::MAX, index: u64::MAX };
+}
+
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {

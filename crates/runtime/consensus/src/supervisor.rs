@@ -132,6 +132,7 @@ impl Supervisor {
             }
         };
         drop(listener);
+        node.hold.settle().await;
         let term = node.role.status().term;
         node.role.reset(last, term);
     }
@@ -164,7 +165,13 @@ impl Supervisor {
                     End::Outvoted => Disowned::Outvoted,
                     _ => Disowned::GivenUp,
                 };
-                let disowning = async { self.machine.lock().await.disown(cause).await };
+                let disowning = async {
+                    self.machine.lock().await.disown(cause).await?;
+                    match cause {
+                        Disowned::Outvoted => Ok(()),
+                        Disowned::GivenUp => node.hold.disown().await,
+                    }
+                };
                 match self.stop.run_until_cancelled(disowning).await {
                     Some(disowned) => {
                         disowned.map_or_else(|error| End::Stop(error.to_string()), |()| end)
@@ -217,7 +224,7 @@ impl Supervisor {
         let machine = self.machine.clone().lock_owned().await;
         let (mut state, chains) = State::new(
             machine,
-            store.clone(),
+            (store.clone(), node.hold.clone()),
             node.role.clone(),
             node.host.clone(),
             node.rebuild.clone(),
@@ -315,6 +322,7 @@ async fn upkeep(
     tokio::select! {
         Some(floor) = overridden => floor.map(End::Overridden),
         Err(error) = cuts::keep(node, &service.store, &service.offers, raft, chains) => Err(error),
+        never = node.hold.keep(&service.store) => match never {},
         _ = duties => unreachable!("duties never end"),
         why = halted(raft) => Ok(End::Stop(why)),
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use consensus::{Observers, Position};
 use parking_lot::Mutex;
 use wire::{Kept, Key, LedgerServers, Span};
 
@@ -30,6 +31,17 @@ impl Reports {
         let mut reports = self.0.lock();
         reports.insert(observer, report);
         reports.retain(|observer, _| listed.has_observer(*observer));
+    }
+
+    /// How far the `listed` observers are known to have come.
+    pub fn progress(&self, listed: &LedgerServers) -> Observers {
+        let synced = |report: Option<Report>| {
+            let (term, index) = report.and_then(|it| it.kept.synced).unwrap_or_default();
+            Position { term, index }
+        };
+        let all = Vec::from_iter(self.of(listed).into_iter().map(synced));
+        let ends = all.iter().min().zip(all.iter().max());
+        ends.map_or(Observers::NONE, |(&slowest, &furthest)| Observers { slowest, furthest })
     }
 
     /// That of each `listed` observer, in order, if it has made one since this replica started.

@@ -56,6 +56,10 @@ pub struct Replica {
     /// [default: a tenth of the free disk]
     #[arg(long, value_name = "MIB")]
     summaries_mib: Option<u32>,
+    /// How much disk may hold the log that an observer has yet to copy
+    /// [default: 2 GiB and a tenth of the free disk]
+    #[arg(long, value_name = "MIB")]
+    held_mib: Option<u32>,
     #[command(flatten)]
     deployment: DeploymentFile,
     #[command(flatten)]
@@ -89,6 +93,7 @@ impl Replica {
         let mut options = replica::Options { bind: self.bind, ..Default::default() };
         options.records_bytes_max = u64::from(self.records_mib) << 20;
         options.summaries_bytes_max = self.summaries_mib.map(|mib| u64::from(mib) << 20);
+        options.tuning.held_bytes_max = self.held_mib.map(|mib| u64::from(mib) << 20);
         options.connections_max = connections_max()?;
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {

@@ -19,6 +19,7 @@ use self::endorsements::Endorsements;
 use self::signs::Signs;
 use crate::disk::SyncTime;
 use crate::disk::memo::Memo;
+use crate::hold::Hold;
 use crate::leadership::{Event, Leadership};
 use crate::net::roster::Roster;
 use crate::net::{Caution, Peers, Tally};
@@ -54,6 +55,7 @@ pub(crate) struct Node {
     pub sending: Arc<()>,
     /// Announces the index of a purge that can wait no longer for the followers behind it.
     pub overdue_purge: watch::Sender<u64>,
+    pub hold: Arc<Hold>,
     pub endorsements: Endorsements,
     /// Reads the counters of the Raft that is running, if one is.
     pub progress: Mutex<Option<Box<dyn Fn() -> Progress + Send>>>,
@@ -89,6 +91,7 @@ impl Node {
             host.random.clone(),
             Instant::now(),
         );
+        let hold = Hold::new(&host, &config.folder, config.tuning.held_bytes_max, config.observers);
         let node = Self {
             roster,
             peers,
@@ -104,6 +107,7 @@ impl Node {
             transfers: host.worker("transfer", ()),
             sending: Arc::default(),
             overdue_purge: watch::Sender::default(),
+            hold: Arc::new(hold),
             endorsements: Endorsements::new(&config, machine),
             progress: Mutex::default(),
             store: Mutex::default(),

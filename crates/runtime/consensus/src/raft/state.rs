@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::{Chain, Role, Snapshot};
 use crate::format::skip::has_skipped;
 use crate::format::{LogId, SnapshotMeta, Types, read_meta};
+use crate::hold::Hold;
 use crate::{Disowned, Entry, Position, Saved, StateMachine};
 
 /// The state machine outlives each run of Raft, and passes from one to the next.
@@ -42,6 +43,7 @@ pub(crate) struct State {
     /// Held throughout, so that a run of Raft starts only once the last has let go.
     machine: OwnedMutexGuard<dyn StateMachine>,
     store: Store,
+    hold: Arc<Hold>,
     role: Arc<Role>,
     host: Host,
     rebuild: Arc<Notify>,
@@ -55,14 +57,14 @@ impl State {
     /// It must be [restored](Self::restore) before Raft starts. Each restore begins a chain.
     pub fn new(
         machine: OwnedMutexGuard<dyn StateMachine>,
-        store: Store,
+        (store, hold): (Store, Arc<Hold>),
         role: Arc<Role>,
         host: Host,
         rebuild: Arc<Notify>,
     ) -> (Self, mpsc::UnboundedReceiver<Chain>) {
         let (chains, begun) = mpsc::unbounded_channel();
         let (memberships, applied) = Default::default();
-        (Self { machine, store, role, host, rebuild, chains, memberships, applied }, begun)
+        (Self { machine, store, hold, role, host, rebuild, chains, memberships, applied }, begun)
     }
 
     /// Restores the machine from the store's snapshot, unless there is none or that has been done.
@@ -78,6 +80,9 @@ impl State {
     pub async fn accept(&mut self, file: store::Snapshot) -> io::Result<()> {
         if self.disowns_for(file.last().into()) {
             self.machine.disown(Disowned::GivenUp).await?;
+            self.hold.disown().await?;
+        } else {
+            self.hold.before_peers_snapshot(&self.store, file.last().into()).await;
         }
         Ok(self.store.install_snapshot(file).await?)
     }

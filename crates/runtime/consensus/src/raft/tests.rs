@@ -39,8 +39,14 @@ impl StoreBuilder<Types, Log, State> for World {
             sync_time: Default::default(),
         };
         let machine: SharedMachine = Arc::new(Mutex::new(Stateless));
-        let (mut state, _) =
-            State::new(machine.lock_owned().await, store, role, host, Arc::default());
+        let hold = crate::hold::Hold::new(&host, "data".as_ref(), None, crate::Observers::NONE);
+        let (mut state, _) = State::new(
+            machine.lock_owned().await,
+            (store, hold.into()),
+            role,
+            host,
+            Arc::default(),
+        );
         state.restore().await.unwrap();
         Ok(((), log, state))
     }

@@ -54,7 +54,8 @@ impl Compaction {
         self.purges_held = 0;
         // Raft purges no further than the snapshot that it knows of, which may be the one before.
         let known = raft.watch_snapshot_progress().get().map(|id| id.index);
-        if let Some(through) = known.and_then(|known| purge_point(store, known, interval)) {
+        let wanted = known.and_then(|known| purge_point(store, known, interval));
+        if let Some(through) = wanted.and_then(|it| node.hold.allow_purge(store, it)) {
             drop(raft.trigger().purge_log(through).await);
             self.asked = self.asked.max(Some(through));
         }

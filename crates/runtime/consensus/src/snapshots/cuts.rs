@@ -76,6 +76,8 @@ pub(crate) async fn keep(
         }
         let Some(snapshot) = chain.take_confirmed(peers).await else { continue };
         let (index, bytes) = (snapshot.last().index, snapshot.size());
+        let manifest_of = |own: &_| peers.manifest_of(own);
+        node.hold.before_own_snapshot(store, snapshot.last().into(), manifest_of).await;
         store.install_snapshot(snapshot).await?;
         if std::mem::take(&mut is_first) {
             tracing::info!(index, bytes, "took a snapshot, the first of this start");

@@ -1,13 +1,15 @@
-//! Reads what one standby needs next. It holds back no purge, so a slow standby loses its place.
+//! Reads what one standby needs next. It holds back no purge, so a slow standby loses its place,
+//! unless it is an observer, for which the purged entries are held.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use store::{Snapshot, Store};
+use store::{Manifest, Snapshot, Store};
 
 use super::Shipment;
 use crate::Position;
 use crate::format::{Record, encode};
+use crate::hold::Start;
 use crate::node::Node;
 use crate::snapshots::transfer::read_piece;
 
@@ -33,6 +35,11 @@ pub struct Shipped {
     pub reaches_end: bool,
 }
 
+enum Seed {
+    Snapshot(Snapshot),
+    Base(Manifest),
+}
+
 pub struct Shipper {
     node: Arc<Node>,
     store: Store,
@@ -40,7 +47,7 @@ pub struct Shipper {
     after: Position,
     entry_bytes_max: u64,
     /// The seed and its next piece, until all have been sent.
-    seed: Option<(Snapshot, u64)>,
+    seed: Option<(Seed, u64)>,
     /// The snapshot whose header was last sent.
     announced: Option<store::LogId>,
 }
@@ -53,11 +60,22 @@ impl Shipper {
             None => {
                 let signed = store.snapshot().filter(|it| it.header().hash.is_some());
                 let file = signed.ok_or(Unshipped::NotReady)?;
-                (file.last().into(), Some((file, 0)))
+                (file.last().into(), Some((Seed::Snapshot(file), 0)))
             }
         };
         let entry_bytes_max = FIRST_ENTRY_BYTES_MAX;
         Ok(Self { node, store, after, entry_bytes_max, seed, announced: None })
+    }
+
+    pub(crate) async fn from_base(node: Arc<Node>) -> Result<Self, Unshipped> {
+        let store = node.store.lock().clone().ok_or(Unshipped::NotReady)?;
+        let own = store.snapshot().filter(|it| it.header().hash.is_some());
+        let start = node.hold.start(&store, own.as_ref()).await.map_err(|_| Unshipped::NotReady)?;
+        let (after, seed) = match start.ok_or(Unshipped::Gone)? {
+            Start::Base(manifest) => (manifest.header.last, Seed::Base(manifest)),
+            Start::Snapshot(file) => (file.last(), Seed::Snapshot(file)),
+        };
+        Ok(Self { seed: Some((seed, 0)), ..Self::new(node, Some(after.into()))? })
     }
 
     pub fn is_seeding(&self) -> bool {
@@ -66,23 +84,40 @@ impl Shipper {
 
     /// The next shipment, which goes no further than the entry that is known to be `committed`.
     pub async fn next(&mut self, committed: Position) -> Result<Shipped, Unshipped> {
-        let entries = self.read_entries(committed).await?;
+        // The log after a base is held, and may be far longer than a seed is allowed to take.
+        let is_base = matches!(self.seed, Some((Seed::Base(_), _)));
+        let entries = if is_base { vec![] } else { self.read_entries(committed).await? };
         self.entry_bytes_max = ENTRY_BYTES_MAX;
         self.after = entries.last().map_or(self.after, |it| it.position);
         let reaches_end = self.after == committed;
         let mut shipment = Shipment { entries, ..Shipment::default() };
         // The log comes first, since the replica keeps the seed and not the log.
-        if let Some((file, number)) = self.seed.take_if(|(_, number)| *number == 0 || reaches_end) {
-            shipment.manifest = (number == 0).then(|| self.node.endorsements.manifest_of(&file));
-            let piece = read_piece(&self.node, &self.store, file.clone(), number).await;
-            shipment.piece = Some(piece.map_err(|_| Unshipped::NotReady)?);
-            self.seed = (number + 1 < file.manifest().pieces()).then_some((file, number + 1));
+        let is_due = |(_, number): &mut (_, u64)| *number == 0 || reaches_end || is_base;
+        if let Some((seed, number)) = self.seed.take_if(is_due) {
+            let (manifest, piece) = self.read_seed(&seed, number).await?;
+            self.seed = (number + 1 < manifest.pieces()).then_some((seed, number + 1));
+            (shipment.manifest, shipment.piece) = ((number == 0).then_some(manifest), Some(piece));
         }
         if let Some(file) = self.store.snapshot().filter(|it| Some(it.last()) != self.announced) {
             self.announced = Some(file.last());
             shipment.header = Some(self.node.endorsements.manifest_of(&file).header);
         }
         Ok(Shipped { bytes: encode(&shipment).into(), reaches_end })
+    }
+
+    async fn read_seed(&self, seed: &Seed, number: u64) -> Result<(Manifest, Bytes), Unshipped> {
+        let node = &self.node;
+        match seed {
+            Seed::Snapshot(file) => {
+                let piece = read_piece(node, &self.store, file.clone(), number).await;
+                Ok((node.endorsements.manifest_of(file), piece.map_err(|_| Unshipped::NotReady)?))
+            }
+            Seed::Base(manifest) => {
+                let piece = node.hold.piece(manifest.header.last, number).await;
+                let piece = piece.map_err(|_| Unshipped::NotReady)?.ok_or(Unshipped::Gone)?;
+                Ok((manifest.clone(), piece))
+            }
+        }
     }
 
     async fn read_entries(&self, committed: Position) -> Result<Vec<Record>, Unshipped> {
@@ -94,14 +129,22 @@ impl Shipper {
         if committed < after || !holds(committed) {
             return Err(Unshipped::NotReady);
         }
-        if committed.index < after.index || !holds(after) {
+        if committed.index < after.index {
             return Err(Unshipped::Gone);
         }
-        let read = store.read(after.index + 1..committed.index + 1, self.entry_bytes_max).await;
-        let entries = read.map_err(|_| Unshipped::NotReady)?;
-        match entries.first().map_or(after == committed, |it| it.id.index == after.index + 1) {
-            true => Ok(entries.into_iter().map(Record::from).collect()),
-            false => Err(Unshipped::Gone),
+        if holds(after) {
+            let read = store.read(after.index + 1..committed.index + 1, self.entry_bytes_max).await;
+            let entries = read.map_err(|_| Unshipped::NotReady)?;
+            if entries.first().map_or(after == committed, |it| it.id.index == after.index + 1) {
+                return Ok(entries.into_iter().map(Record::from).collect());
+            }
         }
+        let held = self.node.hold.entries_after(after).await.map_err(|_| Unshipped::NotReady)?;
+        let mut entries = held.ok_or(Unshipped::Gone)?;
+        entries.retain(|it| it.position <= committed);
+        if self.entry_bytes_max == FIRST_ENTRY_BYTES_MAX {
+            entries.truncate(1);
+        }
+        Ok(entries)
     }
 }

@@ -57,6 +57,7 @@ impl Group {
             members: members.clone(),
             listen: holder(seat, 0).1.address,
             folder: FOLDER.into(),
+            observers: consensus::Observers::NONE,
             tuning,
         };
         Self {

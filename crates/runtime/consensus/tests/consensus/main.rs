@@ -6,6 +6,7 @@ mod disks;
 mod elections;
 mod folders;
 mod group;
+mod holding;
 mod imports;
 mod laggards;
 mod list;

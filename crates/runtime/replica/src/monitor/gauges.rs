@@ -79,6 +79,7 @@ pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
     let supported = node.config.options.version_max.number().into();
     let reports = node.reports.of(&node.config.servers());
     let following = reports.iter().flatten().filter(|it| it.is_following(node.now())).count();
+    let held = node.consensus.held();
     let readings = [
         (
             "sound",
@@ -111,6 +112,8 @@ pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
             "Those that have reported in the last 10 s, and have a copy of the ledger",
             following as f64,
         ),
+        ("held_bytes", "The log that it holds because an observer lacks it", held.bytes as f64),
+        ("held_bytes_max", "The most disk that this may take", held.bytes_max as f64),
         (
             "block_age_seconds",
             "Time since a block was executed. An idle ledger has one each pace",
@@ -125,6 +128,8 @@ pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
     for (name, help, value) in readings {
         metric::<Reading>(&mut registry, name, help).set(value);
     }
+    let help = "Times that it let log go that an observer lacked, for want of room or by a failure";
+    metric::<Counter>(&mut registry, "hold_failures", help).inc_by(held.failures);
     let release: Labelled = metric(&mut registry, "release", "1, with this program's version");
     release.get_or_create(&[("version", env!("CARGO_PKG_VERSION").to_owned())]).set(1.0);
     let mut links = vec![];

@@ -16,17 +16,25 @@ use crate::limits::{SEED_LEASE, SEED_TIME_MAX, SEED_WAIT_MAX, time_to_read};
 /// Blocks are gathered for this long, so that each does not cost a write here and a sync there.
 const GATHERING_TIME: Duration = Duration::from_millis(10);
 
-/// Ships what follows the entry with this term and index, or else a seed. Returns why it had to stop.
-pub async fn ship(services: Arc<Services>, reply: Reply, after: Option<(u64, u64)>) -> Refusal {
-    let after = after.map(|(term, index)| Position { term, index });
-    let Err(refusal) = send(&services, &reply, after).await;
+/// Where a standby asks to begin.
+#[derive(Clone, Copy)]
+pub enum Start {
+    /// After the entry with this term and index.
+    After(u64, u64),
+    Snapshot,
+    Base,
+}
+
+/// Returns why it had to stop.
+pub async fn ship(services: Arc<Services>, reply: Reply, start: Start) -> Refusal {
+    let Err(refusal) = send(&services, &reply, start).await;
     refusal
 }
 
 async fn send(
     Services { node, seeds, .. }: &Services,
     reply: &Reply,
-    after: Option<Position>,
+    start: Start,
 ) -> Result<Infallible, Refusal> {
     let refusal = |why| match why {
         Unshipped::NotReady => Refusal::unavailable("this replica is behind"),
@@ -36,13 +44,16 @@ async fn send(
     };
     let busy = || Refusal::unavailable("this replica is already seeding other standbys");
     let caller = &reply.connection.caller;
-    let mut turn = match after {
-        None => {
-            Some(seeds.take_on_lease(caller, SEED_WAIT_MAX, SEED_LEASE).await.ok_or_else(busy)?)
-        }
-        Some(_) => None,
+    let mut turn = match start {
+        Start::After(..) => None,
+        _ => Some(seeds.take_on_lease(caller, SEED_WAIT_MAX, SEED_LEASE).await.ok_or_else(busy)?),
     };
-    let mut shipper = node.consensus.ship(after).map_err(refusal)?;
+    let shipper = match start {
+        Start::After(term, index) => node.consensus.ship(Some(Position { term, index })),
+        Start::Snapshot => node.consensus.ship(None),
+        Start::Base => node.consensus.ship_from_base().await,
+    };
+    let mut shipper = shipper.map_err(refusal)?;
     let (mut heads, began) = (node.head.clone(), Instant::now());
     let mut lease_end = began + SEED_LEASE;
     loop {

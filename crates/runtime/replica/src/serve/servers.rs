@@ -53,6 +53,7 @@ impl Services {
         };
         Refusal::unless_within("ranges", kept.records.len(), KEPT_RANGES_MAX)?;
         self.node.reports.hear(*observer, Report { kept, heard_at: self.node.now() }, &listed);
+        self.node.hold_log_for_observers();
         Ok(Response::Accepted)
     }
 }

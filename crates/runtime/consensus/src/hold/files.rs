@@ -1,0 +1,262 @@
+//! The folder `held/`. Every call blocks.
+//!
+//! Each file is written whole, and ends in a checksum. A run of entries is named after the entry before
+//! it, its last entry and its size, so opening the folder reads no file but the base's manifest.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use host::Folder;
+use store::{Manifest, Snapshot};
+
+use crate::format::{Record, decode, encode};
+use crate::{Observers, Position};
+
+/// Present once a snapshot has been taken with observers listed.
+const STARTED: &str = "started";
+const BASE: &str = "base";
+/// Without a bound of its own, the folder may take this and a tenth of the disk that is free or its
+/// own, but never more than half.
+const BYTES_ASSURED: u64 = 2 << 30;
+
+pub(super) struct Files {
+    folder: Arc<dyn Folder>,
+    bytes_max: Option<u64>,
+    /// By the index of the entry before them. There may be gaps between them.
+    runs: BTreeMap<u64, Run>,
+    run_bytes: u64,
+    pub base: Option<Base>,
+    pub has_started: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Run {
+    after: Position,
+    last: Position,
+    bytes: u64,
+}
+
+/// A snapshot that observers can begin from, and miss no block that no replica has a record of.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Base {
+    pub manifest: Manifest,
+    /// An observer that has synced this entry no longer needs it.
+    until: Position,
+    bytes: u64,
+}
+
+impl Run {
+    fn name(self) -> String {
+        let Self { after, last, bytes } = self;
+        format!("entries-{:020}-{}-{}-{}-{bytes}", after.index, after.term, last.index, last.term)
+    }
+
+    fn named(name: &str) -> Option<Self> {
+        let numbers = name.strip_prefix("entries-")?.split('-').map(|it| it.parse().ok());
+        let [from, from_term, index, term, bytes] = numbers.collect::<Option<Vec<_>>>()?[..] else {
+            return None;
+        };
+        let after = Position { term: from_term, index: from };
+        Some(Self { after, last: Position { term, index }, bytes })
+    }
+}
+
+fn piece_name(number: u64) -> String {
+    format!("{BASE}-{number}")
+}
+
+impl Files {
+    /// Removes whatever a crash left unfinished.
+    pub fn open(folder: Arc<dyn Folder>, bytes_max: Option<u64>) -> io::Result<Self> {
+        let (runs, run_bytes, base, has_started) = Default::default();
+        let mut files = Self { folder, bytes_max, runs, run_bytes, base, has_started };
+        files.base = match files.read(BASE) {
+            Err(error) if is_lost(&error) => None,
+            read => Some(read?),
+        };
+        for name in files.folder.list()? {
+            let is_of_base = name.starts_with(BASE);
+            if let Some(run) = Run::named(&name) {
+                files.note(run);
+            } else if name.ends_with(".draft") || is_of_base && files.base.is_none() {
+                files.remove(&name)?;
+            }
+            files.has_started |= name == STARTED;
+        }
+        Ok(files)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.run_bytes + self.base.as_ref().map_or(0, |it| it.bytes)
+    }
+
+    pub fn bytes_max(&self) -> io::Result<u64> {
+        let room = self.folder.free_bytes()?.saturating_add(self.bytes());
+        Ok(self.bytes_max.unwrap_or((BYTES_ASSURED + room / 10).min(room / 2)))
+    }
+
+    /// The index of the last entry that it has, or 0.
+    pub fn end(&self) -> u64 {
+        self.runs.last_key_value().map_or(0, |(_, run)| run.last.index)
+    }
+
+    /// The first entry that an observer which has `synced` this far may ask for. It asks for its last
+    /// one again, in order to compare it.
+    pub fn first_needed(&self, synced: Position) -> Position {
+        let base = self.base.as_ref().filter(|it| synced < it.until);
+        base.map_or(synced, |it| synced.min(it.manifest.header.last.into()))
+    }
+
+    /// Adds the entries that follow `after`, which are not empty, unless it has some of them.
+    pub fn add(&mut self, after: Position, entries: &[Record], to: Observers) -> io::Result<()> {
+        if after.index < self.end() {
+            return Ok(());
+        }
+        let contents = with_checksum(&entries);
+        let run = Run { after, last: entries[entries.len() - 1].position, bytes: size(&contents) };
+        self.make_room(run.bytes, to)?;
+        self.write(&run.name(), &contents)?;
+        self.note(run);
+        Ok(())
+    }
+
+    /// The next entries, if it has `after` and those that follow it.
+    pub fn entries_after(&self, after: Position) -> io::Result<Option<Vec<Record>>> {
+        let run = self.runs.range(..=after.index).next_back().map(|(_, run)| *run);
+        let Some(run) = run.filter(|it| after.index < it.last.index) else { return Ok(None) };
+        let mut entries: Vec<Record> = self.read(&run.name())?;
+        let passed = entries.partition_point(|it| it.position.index <= after.index);
+        let previous = entries.drain(..passed).next_back().map_or(run.after, |it| it.position);
+        Ok(Some(entries).filter(|it| previous == after && !it.is_empty()))
+    }
+
+    /// Begins a new base, with no pieces.
+    pub fn begin_base(&mut self, snapshot: &Snapshot, to: Observers) -> io::Result<()> {
+        self.remove_base()?;
+        self.make_room(snapshot.size(), to)
+    }
+
+    /// Returns the size of its file.
+    pub fn add_piece(&self, number: u64, piece: &Bytes) -> io::Result<u64> {
+        let contents = with_checksum(piece);
+        self.write(&piece_name(number), &contents).map(|()| size(&contents))
+    }
+
+    pub fn finish_base(
+        &mut self,
+        manifest: Manifest,
+        until: Position,
+        bytes: u64,
+    ) -> io::Result<()> {
+        let base = Base { manifest, until, bytes };
+        self.write(BASE, &with_checksum(&base))?;
+        self.base = Some(base);
+        Ok(())
+    }
+
+    /// A piece of the base, unless that no longer ends at `last`.
+    pub fn piece(&self, last: store::LogId, number: u64) -> io::Result<Option<Bytes>> {
+        let base = self.base.as_ref().filter(|it| it.manifest.header.last == last);
+        base.map(|_| self.read(&piece_name(number))).transpose()
+    }
+
+    pub fn mark_started(&mut self) -> io::Result<()> {
+        if !self.has_started {
+            self.write(STARTED, b"")?;
+            self.has_started = true;
+        }
+        Ok(())
+    }
+
+    /// Removes what observers no longer need once they have `synced` this far.
+    pub fn release(&mut self, synced: Position) -> io::Result<()> {
+        while self.remove_oldest(synced)? {}
+        Ok(())
+    }
+
+    /// Durably removes all entries and the base.
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.release(Position::END)?;
+        self.folder.sync()
+    }
+
+    /// Gives up the oldest of what some observer has. Blocks that none has are kept in preference to
+    /// later ones, which could not be executed without them.
+    fn make_room(&mut self, bytes: u64, observers: Observers) -> io::Result<()> {
+        let bytes_max = self.bytes_max()?;
+        while self.bytes() + bytes > bytes_max {
+            if !self.remove_oldest(observers.furthest)? {
+                return Err(io::Error::other("it has reached its bound"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if an observer that has `synced` this far needs all that is left.
+    fn remove_oldest(&mut self, synced: Position) -> io::Result<bool> {
+        if self.base.as_ref().is_some_and(|it| it.until <= synced) {
+            return self.remove_base().map(|()| true);
+        }
+        let oldest = self.runs.first_key_value().map(|(_, run)| *run);
+        let Some(run) = oldest.filter(|it| it.last < self.first_needed(synced)) else {
+            return Ok(false);
+        };
+        self.remove(&run.name())?;
+        self.runs.pop_first();
+        self.run_bytes -= run.bytes;
+        Ok(true)
+    }
+
+    /// The manifest goes first, since its name sorts first.
+    pub fn remove_base(&mut self) -> io::Result<()> {
+        self.base = None;
+        let names = self.folder.list()?;
+        names.iter().filter(|it| it.starts_with(BASE)).try_for_each(|it| self.remove(it))?;
+        self.folder.sync()
+    }
+
+    fn note(&mut self, run: Run) {
+        let replaced = self.runs.insert(run.after.index, run);
+        self.run_bytes = self.run_bytes + run.bytes - replaced.map_or(0, |it| it.bytes);
+    }
+
+    /// A write that fails leaves nothing behind, since the disk may be full.
+    fn write(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let written = self.folder.replace(name, contents);
+        written.inspect_err(|_| drop(self.folder.remove(&format!("{name}.draft"))))
+    }
+
+    fn read<T: BorshDeserialize>(&self, name: &str) -> io::Result<T> {
+        let contents = self.folder.read(name)?.ok_or(io::ErrorKind::NotFound)?;
+        match contents.split_last_chunk() {
+            Some((value, sum)) if crc32fast::hash(value).to_le_bytes() == *sum => decode(value),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} is damaged"))),
+        }
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match self.folder.remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+}
+
+/// Whether no later try could read the file.
+pub(super) fn is_lost(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData)
+        || error.get_ref().is_some_and(|it| it.is::<host::Unreadable>())
+}
+
+fn with_checksum(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut contents = encode(value);
+    contents.extend(crc32fast::hash(&contents).to_le_bytes());
+    contents
+}
+
+fn size(contents: &[u8]) -> u64 {
+    contents.len() as u64
+}

@@ -1,0 +1,321 @@
+//! Keeps the committed entries that an observer has yet to sync, after the log has let them go.
+//!
+//! Observers make the records, so a block that none had executed would leave no record. Before a purge,
+//! the entries that one of them lacks are copied to `held/`, which only shippers read. While they keep
+//! up, nothing is written. No block waits for any of this, and a failure costs only those entries.
+
+mod files;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::{Disk, Host, Worker};
+use parking_lot::Mutex;
+use store::{Manifest, Snapshot, Store};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use self::files::{Files, is_lost};
+use crate::format::Record;
+use crate::format::skip::has_skipped;
+use crate::{Observers, Position};
+
+/// Each file is one sync, which the log's own may have to wait for.
+const RUN_BYTES_MAX: u64 = 512 << 10;
+/// The log waits this many rounds of purges for a copy, so that a hung one cannot fill the disk.
+const ROUNDS_WAITED_MAX: usize = 8;
+/// The longest that a snapshot waits for a copy.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a replica holds for its observers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Held {
+    pub bytes: u64,
+    pub bytes_max: u64,
+    /// How often it has let entries go that an observer needed, for want of room or by a failure.
+    pub failures: u64,
+}
+
+pub(crate) struct Hold {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    bytes_max: Option<u64>,
+    /// `None` until the folder has been opened.
+    files: Worker<Option<Files>>,
+    observers: watch::Sender<Observers>,
+    /// The index through which the log is about to be purged.
+    wanted: watch::Sender<u64>,
+    state: Arc<Mutex<State>>,
+}
+
+/// What can be read without waiting for the disk.
+#[derive(Default)]
+struct State {
+    held: Held,
+    /// The last entry of the base, if there is one.
+    base: Option<Position>,
+    has_started: bool,
+    is_failing: bool,
+    /// The entries up to this index have been copied, or given up.
+    copied: u64,
+    /// What the last few rounds wanted to purge, oldest first.
+    rounds: VecDeque<u64>,
+}
+
+/// Where an observer begins.
+pub(crate) enum Start {
+    Base(Manifest),
+    /// The store's snapshot is about to become the base.
+    Snapshot(Snapshot),
+}
+
+impl Hold {
+    pub fn new(host: &Host, folder: &Path, bytes_max: Option<u64>, observers: Observers) -> Self {
+        Self {
+            disk: host.disk.clone(),
+            path: folder.join("held"),
+            bytes_max,
+            files: host.worker("held", None),
+            observers: watch::Sender::new(observers),
+            wanted: watch::Sender::default(),
+            state: Arc::default(),
+        }
+    }
+
+    pub fn hear(&self, observers: Observers) {
+        self.observers.send_if_modified(|it| std::mem::replace(it, observers) != observers);
+    }
+
+    pub fn held(&self) -> Held {
+        self.state.lock().held
+    }
+
+    /// How far the log may be purged now, if the aim is `through`. The rest is copied for next time.
+    pub fn allow_purge(&self, store: &Store, through: u64) -> Option<u64> {
+        let unneeded = self.last_unneeded(store);
+        if unneeded < through {
+            self.wanted.send_replace(through);
+        }
+        let mut state = self.state.lock();
+        state.rounds.push_back(through);
+        let is_full = state.rounds.len() > ROUNDS_WAITED_MAX;
+        let overdue = state.rounds.pop_front_if(|_| is_full).unwrap_or(0);
+        state.held.failures += u64::from(overdue > unneeded.max(state.copied));
+        let allowed = through.min(unneeded.max(state.copied).max(overdue));
+        (allowed > purged(store)).then_some(allowed)
+    }
+
+    /// Copies entries ahead of the purges, and removes those that every observer has.
+    pub async fn keep(&self, store: &Store) -> Infallible {
+        let (mut wanted, mut observers) = (self.wanted.subscribe(), self.observers.subscribe());
+        {
+            let mut state = self.state.lock();
+            (state.copied, state.rounds) = Default::default();
+        }
+        drop(self.with_files(|_| Ok(())).await);
+        loop {
+            let slowest = observers.borrow_and_update().slowest;
+            if self.held().bytes > 0 {
+                drop(self.with_files(move |files| files.release(slowest)).await);
+            }
+            tokio::select! {
+                biased;
+                _ = wanted.changed() => {
+                    let through = *wanted.borrow_and_update();
+                    self.note(self.copy(store, through).await);
+                    self.state.lock().copied = through;
+                }
+                _ = observers.changed() => {}
+            }
+        }
+    }
+
+    /// Prepares for a snapshot of this replica's own, which ends at `next`, to replace the store's.
+    ///
+    /// That one becomes the base if observers may have no other way to reach the blocks after it. They
+    /// may be new after an upgrade, and after a restore or an override they may have gone another way.
+    pub async fn before_own_snapshot(
+        &self,
+        store: &Store,
+        next: Position,
+        manifest_of: impl Fn(&Snapshot) -> Manifest,
+    ) {
+        let (observers, Some(own)) = (*self.observers.borrow(), store.snapshot()) else { return };
+        let is_restore = has_skipped(own.last().term, next.term);
+        if observers == Observers::NONE || self.state.lock().has_started && !is_restore {
+            return;
+        }
+        let keeping = async {
+            let has_started = self.with_files(|files| Ok(files.has_started)).await?;
+            let until = if is_restore { next } else { own.last().into() };
+            let is_needed = (is_restore || !has_started) && observers.slowest < until;
+            // Observers make the founding state themselves.
+            if is_needed && own.header().hash.is_some() {
+                let written = self.write_base(manifest_of(&own), own, until, observers).await;
+                if written.is_err() {
+                    drop(self.with_files(Files::remove_base).await);
+                }
+                self.note(written);
+            }
+            self.with_files(Files::mark_started).await
+        };
+        if let Err(error) = patiently(keeping).await {
+            self.note(Err(error));
+        }
+    }
+
+    /// Prepares for a peer's snapshot, which ends at `next`, to replace the whole log.
+    pub async fn before_peers_snapshot(&self, store: &Store, next: Position) {
+        let own = store.snapshot().map_or(0, |it| it.last().index);
+        let end = store.last().map_or(0, |it| it.index).min(next.index);
+        // Only an entry of that snapshot's own term is sure to be one that led to it.
+        let is_committed = store.id_at(end).is_some_and(|it| it.term == next.term);
+        let through = if is_committed { end } else { own };
+        if self.last_unneeded(store) < through {
+            self.note(patiently(self.copy(store, through)).await);
+        }
+    }
+
+    /// Drops everything, since a restore or an override may have given it up.
+    pub async fn disown(&self) -> io::Result<()> {
+        self.with_files(Files::clear).await
+    }
+
+    /// Where an observer should begin. `own` is the store's snapshot, if that is signed.
+    pub async fn start(&self, store: &Store, own: Option<&Snapshot>) -> io::Result<Option<Start>> {
+        let (own, last) = (own.cloned(), store.last().map_or(0, |it| it.term));
+        let is_restore = own.as_ref().is_some_and(|it| has_skipped(it.last().term, last));
+        let choose = move |files: &mut Files| {
+            Ok(match &files.base {
+                Some(base) if !is_restore => Some(Start::Base(base.manifest.clone())),
+                _ => own.filter(|_| is_restore || !files.has_started).map(Start::Snapshot),
+            })
+        };
+        self.with_files(choose).await
+    }
+
+    /// `None` if the base that ends at `last` is gone.
+    pub async fn piece(&self, last: store::LogId, number: u64) -> io::Result<Option<Bytes>> {
+        unless_lost(self.with_files(move |files| files.piece(last, number)).await)
+    }
+
+    /// Some of the entries that follow `after`, or `None` if it has none of them.
+    pub async fn entries_after(&self, after: Position) -> io::Result<Option<Vec<Record>>> {
+        unless_lost(self.with_files(move |files| files.entries_after(after)).await)
+    }
+
+    /// The index through which no observer needs the log.
+    fn last_unneeded(&self, store: &Store) -> u64 {
+        let slowest = self.observers.borrow().slowest;
+        let needed = self.state.lock().base.map_or(slowest, |base| base.min(slowest));
+        let (mut unneeded, mut above) = (purged(store), store.last().map_or(0, |it| it.index) + 1);
+        while unneeded + 1 < above {
+            let middle = unneeded.midpoint(above);
+            match store.id_at(middle).is_some_and(|it| Position::from(it) < needed) {
+                true => unneeded = middle,
+                false => above = middle,
+            }
+        }
+        unneeded
+    }
+
+    /// Copies the entries that are needed up to `through`, which has committed.
+    async fn copy(&self, store: &Store, through: u64) -> io::Result<()> {
+        loop {
+            let end = self.with_files(|files| Ok(files.end())).await?;
+            let from = end.max(self.last_unneeded(store));
+            let after = store.id_at(from).or(store.purged().filter(|it| it.index == from));
+            let Some(after) = after.filter(|_| from < through) else { return Ok(()) };
+            let entries = store.read(from + 1..through + 1, RUN_BYTES_MAX).await?;
+            if entries.first().is_none_or(|it| it.id.index != from + 1) {
+                return Err(io::Error::other("the log has been purged meanwhile"));
+            }
+            let (entries, to) =
+                (Vec::from_iter(entries.into_iter().map(Record::from)), *self.observers.borrow());
+            self.with_files(move |files| files.add(after.into(), &entries, to)).await?;
+        }
+    }
+
+    async fn write_base(
+        &self,
+        manifest: Manifest,
+        snapshot: Snapshot,
+        until: Position,
+        observers: Observers,
+    ) -> io::Result<()> {
+        let (own, mut bytes) = (snapshot.clone(), 0);
+        self.with_files(move |files| files.begin_base(&own, observers)).await?;
+        for number in 0..manifest.pieces() {
+            let own = snapshot.clone();
+            let add = move |files: &mut Files| files.add_piece(number, &own.read_piece(number)?);
+            bytes += self.with_files(add).await?;
+        }
+        self.with_files(move |files| files.finish_base(manifest, until, bytes)).await
+    }
+
+    /// Counts a failure, and logs the first of a series.
+    fn note(&self, outcome: io::Result<()>) {
+        let mut state = self.state.lock();
+        let was_failing = std::mem::replace(&mut state.is_failing, outcome.is_err());
+        if let Err(error) = outcome {
+            state.held.failures += 1;
+            if !was_failing {
+                tracing::error!(%error, "cannot hold the log for observers, so records may have a gap");
+            }
+        }
+    }
+
+    async fn with_files<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (disk, path, bytes_max) = (self.disk.clone(), self.path.clone(), self.bytes_max);
+        let state = self.state.clone();
+        let working = self.files.run(move |opened| {
+            let files = match opened {
+                Some(files) => files,
+                None => opened.insert(Files::open(disk.folder(&path)?, bytes_max)?),
+            };
+            let (outcome, bytes_max) = (work(files), files.bytes_max());
+            let mut state = state.lock();
+            state.held.bytes = files.bytes();
+            state.held.bytes_max = bytes_max.unwrap_or(state.held.bytes_max);
+            state.base = files.base.as_ref().map(|it| it.manifest.header.last.into());
+            state.has_started = files.has_started;
+            // Somebody may have deleted the folder, which opening it makes again.
+            if outcome.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
+                *opened = None;
+            }
+            outcome
+        });
+        working.await
+    }
+
+    /// Waits until the folder will not be written again by what has been asked so far.
+    pub async fn settle(&self) {
+        self.files.run(|_| ()).await;
+    }
+}
+
+fn purged(store: &Store) -> u64 {
+    store.purged().map_or(0, |it| it.index)
+}
+
+async fn patiently(work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    timeout(SNAPSHOT_PATIENCE, work).await?
+}
+
+fn unless_lost<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if is_lost(&error) => {
+            tracing::warn!(%error, "cannot read what is held for observers");
+            Ok(None)
+        }
+        read => read,
+    }
+}

@@ -1,0 +1,211 @@
+//! The entries and the base that replicas hold for observers.
+
+use std::path::Path;
+
+use host::simulated::DiskImage;
+use tidewater_consensus::standby::{Mirror, Shipper, Unshipped};
+use tidewater_consensus::{Observers, Position, Seat, Tuning, skip_terms};
+use tokio::time::sleep;
+
+use crate::group::{ALL, FOLDER, Group, fill, holder, ms, short_log};
+use crate::list::List;
+
+/// Restarts each replica in turn, with observers listed that have yet to report.
+async fn list_observers(group: &mut Group, blocks: &[String]) {
+    for seat in ALL {
+        group.kill(seat);
+        group.configs[usize::from(seat)].observers = Observers::default();
+        group.start(seat).await;
+        group.settle(blocks).await;
+    }
+}
+
+async fn observed_group(seed: u64, tuning: Tuning) -> (Group, Vec<String>) {
+    let mut group = Group::tuned(seed, tuning).await;
+    let mut blocks = group.blocks(0);
+    fill(&group, &mut blocks, 8).await;
+    list_observers(&mut group, &blocks).await;
+    (group, blocks)
+}
+
+fn executed(group: &Group, seat: Seat) -> Position {
+    group.replica(seat).list.0.lock().position
+}
+
+fn report(group: &Group, slowest: Position, furthest: Position) {
+    let observers = Observers { slowest, furthest };
+    group.running().into_iter().for_each(|it| group.consensus(it).hear_of_observers(observers));
+}
+
+fn held_files(group: &Group, seat: Seat) -> DiskImage {
+    let mut image = group.machine(seat).disk_image();
+    image.retain(|path, _| path.starts_with("data/held") && !path.ends_with("started"));
+    image
+}
+
+/// How many bytes `seat` ships after an entry, and why it stopped short of its last, if it did.
+async fn shipped(group: &Group, seat: Seat, after: Position) -> (usize, Option<Unshipped>) {
+    let (mut shipper, mut bytes) = (group.consensus(seat).ship(Some(after)).unwrap(), 0);
+    loop {
+        match shipper.next(executed(group, seat)).await {
+            Ok(it) if it.reaches_end => return (bytes + it.bytes.len(), None),
+            Ok(it) => bytes += it.bytes.len(),
+            Err(why) => return (bytes, Some(why)),
+        }
+    }
+}
+
+/// The seed's position and all blocks, once a new mirror has executed what `shipper` sends from `seat`.
+async fn copy(group: &Group, seat: Seat, mut shipper: Shipper) -> (Position, Vec<String>) {
+    let site = group.world.machine(&format!("observer-{seat}")).start();
+    let mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None).await.unwrap();
+    let (state, end, keys) =
+        (List::default(), executed(group, seat), ALL.map(|it| holder(it, 0).1.key));
+    let feeding = async {
+        loop {
+            let shipped = shipper.next(end).await.unwrap();
+            mirror.receive(&shipped.bytes, &keys, || ()).await.unwrap();
+            if shipped.reaches_end && !shipper.is_seeding() {
+                break;
+            }
+        }
+        group.until("it has executed them", |_| state.0.lock().position == end).await;
+    };
+    let mut machine = state.clone();
+    tokio::select! {
+        () = feeding => (mirror.checked().unwrap(), state.0.lock().blocks.clone()),
+        fault = mirror.execute(&mut machine) => panic!("{fault}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_observers_get_every_block_since_they_were_listed_through_purges_and_power_cuts() {
+    let (mut group, mut blocks) = observed_group(1, short_log()).await;
+    let listed_at = executed(&group, 0);
+    for seat in ALL {
+        fill(&group, &mut blocks, 20).await;
+        group.power_off(seat);
+        group.start(seat).await;
+        group.settle(&blocks).await;
+    }
+    for seat in ALL {
+        let shipper = group.consensus(seat).ship_from_base().await.unwrap();
+        let (base, copied) = copy(&group, seat, shipper).await;
+        assert!(base <= listed_at && copied == blocks, "seat {seat} began at {base:?}");
+        let held = group.consensus(seat).held();
+        assert!(held.bytes > 5 * short_log().log_kept_bytes && held.failures == 0, "seat {seat}: {held:?}");
+    }
+
+    let end = executed(&group, 0);
+    report(&group, end, end);
+    sleep(ms(500)).await;
+    for seat in ALL {
+        assert_eq!(held_files(&group, seat), DiskImage::default());
+        assert_eq!(group.consensus(seat).ship_from_base().await.err(), Some(Unshipped::Gone));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_held_while_observers_keep_up_and_only_what_the_slowest_lacks_afterwards() {
+    let (group, mut blocks) = observed_group(2, short_log()).await;
+    let (first, mut last) = (executed(&group, 0), Position::default());
+    for round in 0..60 {
+        last = executed(&group, 0);
+        report(&group, last, last);
+        fill(&group, &mut blocks, 1).await;
+        assert!(round < 5 || group.consensus(0).held().bytes == 0);
+    }
+    fill(&group, &mut blocks, 60).await;
+    report(&group, last, executed(&group, 0));
+    sleep(ms(100)).await;
+    assert_eq!(shipped(&group, 0, first).await, (0, Some(Unshipped::Gone)));
+    // An observer asks for its last entry again.
+    let (bytes, stop) = shipped(&group, 0, Position { index: last.index - 1, ..last }).await;
+    assert!(stop.is_none() && bytes > 61 * 30_000, "{bytes}, {stop:?}");
+    let other_history = Position { term: last.term - 1, index: last.index + 5 };
+    assert_eq!(shipped(&group, 0, other_history).await, (0, Some(Unshipped::Gone)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_its_bound_it_keeps_the_oldest_blocks_that_no_observer_has_and_goes_on_voting() {
+    const BOUND: u64 = 1_500_000;
+    let tuning = Tuning { held_bytes_max: Some(BOUND), ..short_log() };
+    let (group, mut blocks) = observed_group(3, tuning).await;
+    let dead = executed(&group, 0);
+    report(&group, dead, dead);
+    fill(&group, &mut blocks, 120).await;
+    let held = group.consensus(0).held();
+    assert!(held.bytes <= BOUND && held.failures > 0, "{held:?}");
+    let (bytes, stop) = shipped(&group, 0, dead).await;
+    assert!(bytes > 1_000_000 && stop == Some(Unshipped::Gone), "{bytes}, {stop:?}");
+
+    // One comes back, and then misses fewer blocks than fit.
+    let away = executed(&group, 0);
+    report(&group, dead, away);
+    fill(&group, &mut blocks, 45).await;
+    assert_eq!(shipped(&group, 0, away).await.1, None);
+    assert_eq!(shipped(&group, 0, dead).await, (0, Some(Unshipped::Gone)));
+    let on_disk: usize = held_files(&group, 0).values().map(|it| it.len()).sum();
+    assert!(on_disk as u64 <= BOUND + 1_000, "{on_disk}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_takes_a_peers_snapshot_still_holds_the_blocks_that_it_had() {
+    let (mut group, mut blocks) = observed_group(4, short_log()).await;
+    let ([_, away, ..], from) = (group.cast().await, executed(&group, 0));
+    report(&group, from, from);
+    fill(&group, &mut blocks, 4).await;
+    group.kill(away);
+    fill(&group, &mut blocks, 60).await;
+    group.start(away).await;
+    group.settle(&blocks).await;
+    let (bytes, stop) = shipped(&group, away, from).await;
+    assert!(bytes > 4 * 30_000 && stop == Some(Unshipped::Gone), "{bytes}, {stop:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_is_never_shipped() {
+    let (mut group, mut blocks) = observed_group(5, short_log()).await;
+    let from = executed(&group, 0);
+    report(&group, from, from);
+    fill(&group, &mut blocks, 60).await;
+    let mut image = group.machine(0).disk_image();
+    let path = held_files(&group, 0).into_keys().nth(1).unwrap();
+    image.get_mut(&path).unwrap()[1_000] ^= 1;
+    group.restart_with(0, &image).await;
+    group.settle(&blocks).await;
+    assert_eq!(shipped(&group, 0, from).await.1, Some(Unshipped::Gone));
+    assert_eq!(shipped(&group, 1, from).await.1, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_observers_that_were_ahead_of_the_backup_get_every_block_since() {
+    let (mut group, mut blocks) = observed_group(6, short_log()).await;
+    report(&group, executed(&group, 0), executed(&group, 0));
+    fill(&group, &mut blocks, 10).await;
+    sleep(ms(200)).await;
+    let (mut backup, kept) = (group.machine(0).disk_image(), executed(&group, 0));
+    backup.retain(|path, _| !path.starts_with("data/held"));
+    fill(&group, &mut blocks.clone(), 20).await;
+    let ahead = executed(&group, 0);
+
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    for seat in ALL {
+        let disk = if seat < 3 { backup.clone() } else { DiskImage::default() };
+        group.machine(seat).restore_disk(&disk);
+        if seat < 3 {
+            skip_terms(&group.machine(seat).start(), FOLDER.as_ref()).await.unwrap();
+        }
+        group.start(seat).await;
+    }
+    report(&group, ahead, ahead);
+    fill(&group, &mut blocks, 60).await;
+    group.settle(&blocks).await;
+    let mut bases = 0;
+    for seat in ALL {
+        let Ok(shipper) = group.consensus(seat).ship_from_base().await else { continue };
+        let (base, copied) = copy(&group, seat, shipper).await;
+        bases += usize::from(base <= kept && copied == blocks);
+    }
+    assert!(bases >= 3, "only {bases} replicas can seed an observer");
+}
