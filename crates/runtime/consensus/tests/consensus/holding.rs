@@ -93,7 +93,10 @@ async fn new_observers_get_every_block_since_they_were_listed_through_purges_and
         let (base, copied) = copy(&group, seat, shipper).await;
         assert!(base <= listed_at && copied == blocks, "seat {seat} began at {base:?}");
         let held = group.consensus(seat).held();
-        assert!(held.bytes > 5 * short_log().log_kept_bytes && held.failures == 0, "seat {seat}: {held:?}");
+        assert!(
+            held.bytes > 5 * short_log().log_kept_bytes && held.failures == 0,
+            "seat {seat}: {held:?}"
+        );
     }
 
     let end = executed(&group, 0);
