@@ -24,7 +24,7 @@ An independent test of [overtime](overtime.md) and of [stops before liquidation]
 The second fix has a cost: in a crowd, a good stop behind two hopeless ones in its market loses to the liquidation.
 Trying every fired order regardless of its retry time was rejected by reasoning. Each try in vain moves the account's later retries back by 10 ms, without bound while it is in breach.
 
-Not fixed: where the band and the maintenance margin are both over 5%, a liquidation takes a bid that a stop with the default slippage refuses.
+Where the band and the maintenance margin were both over 5%, a liquidation took a bid that a stop with the default slippage refused. The default is [now the band](stops-and-liquidation.md#default-slippage).
 
 ## What held
 

@@ -28,9 +28,10 @@ Sweeps stay first: a bankrupt account's stop would sell at a price that it canno
 
 | Option | Verdict |
 | --- | --- |
-| 100%, which the band then limits | Right for any band. But a bracket's take-profit shares the number, and a market with a wide band would give away all of it |
+| 100%, which the band then limits | **Chosen.** It is right for any band, even one that changes while the stop is held, and needs no new rule. Its cost: a bracket's take-profit shares the number, so in a wide band it may fill more than 5% from the mark |
+| Have each client look up the band | The same, until operators widen the band. Orders are also built without a client |
 | Widen a stop's last try before a liquidation | It would fill past a limit that its owner chose |
-| 5%, the default band | **Chosen.** Brackets and the page had it already. A liquidation also stops at the bankruptcy price, so it accepts more only where both the band and the maintenance margin are over 5% |
+| 5%, the default band | Chosen first. A stop still lost to a liquidation where both the band and the maintenance margin were over 5% |
 
 ## Getting past relatives
 

@@ -88,5 +88,5 @@ def test_a_dry_run_counts_every_payment_whatever_its_minute(cluster, tmp_path):
     counted = exchange.get_funding_fees("SOL/USD:USD", 10, False, opened)
     limits = [exchange._get_stop_limit_rate(100, {}, side) for side in ("sell", "buy")]
     exchange.close()
-    assert limits == pytest.approx([95, 105])
+    assert limits == pytest.approx([50, 150])
     assert counted == pytest.approx(-10 * float(sum(it.per_contract for it in payments)), rel=0.01)

@@ -255,6 +255,7 @@ function Estimate({
     after && order && open
       ? liquidationPriceOnceFilled(after, market, order, open, Number(price))
       : after?.positions.find((it) => it.market === market.id)?.liquidation_price;
+  const withinBand = (rate: string) => format.percent(Math.min(+rate, +market.band));
   const fee = (name: "taker_fee" | "maker_fee") =>
     format.percent(Math.min(+market[name], +(account.value?.fee_tier ?? market)[name]));
   return (
@@ -274,8 +275,8 @@ function Estimate({
             liquidation,
             market,
           ),
-          ...(slippage && { "Slippage limit": format.percent(slippage) }),
-          ...(order?.bracket && { "Exit slippage limit": format.percent(order.bracket.slippage) }),
+          ...(slippage && { "Slippage limit": withinBand(slippage) }),
+          ...(order?.bracket && { "Exit slippage limit": withinBand(order.bracket.slippage) }),
           "Taker / maker fee": `${fee("taker_fee")} / ${fee("maker_fee")}`,
         }}
       />

@@ -21,8 +21,8 @@ type Extras = Pick<NewOrder, "reduce_only" | "trigger" | "client_id"> & OrderOpt
 type LimitType = "limit" | "post_only" | "immediate_or_cancel";
 
 export const MARKET_SLIPPAGE = "0.01";
-/** The default band, which is all that a liquidation accepts. A tighter stop could lose to one. */
-export const STOP_SLIPPAGE = "0.05";
+/** Leaves only the market's band, which also limits a liquidation. A tighter stop could lose to one. */
+export const STOP_SLIPPAGE = "1";
 
 /** Any order. Without options it takes the form that every version of the rules accepts. */
 export function place({
@@ -48,7 +48,7 @@ export function limit(
   return place({ market, side, size, kind: { type, price }, ...extras });
 }
 
-/** Trades at once, at most the fraction `slippage` from the mark: 5% for a stop or a trail, or else 1%. */
+/** Trades at once, at most the fraction `slippage` from the mark: the market's band for a stop or a trail, or else 1%. */
 export function market(
   market: MarketId,
   side: Side,

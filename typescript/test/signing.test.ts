@@ -88,7 +88,7 @@ test("a stop may slip as far as a liquidation", () => {
   }));
   assert.deepEqual(
     [{}, profit, stop, { trail: "0.02" }, { ...stop, slippage: "0" }].map(slippageOf),
-    ["0.01", "0.01", "0.05", "0.05", "0"],
+    ["0.01", "0.01", "1", "1", "0"],
   );
-  assert.equal(orders.bracket({ stop_loss: "9" }).slippage, "0.05");
+  assert.equal(orders.bracket({ stop_loss: "9" }).slippage, "1");
 });

@@ -18,8 +18,8 @@ from .values import (
 Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
 MARKET_SLIPPAGE = "0.01"
-STOP_SLIPPAGE = "0.05"
-"""The default band, which is all that a liquidation accepts. A tighter stop could lose to one."""
+STOP_SLIPPAGE = "1"
+"""Leaves only the market's band, which also limits a liquidation. A tighter stop could lose to one."""
 
 
 def place(
@@ -42,8 +42,8 @@ def place(
     """An order at `price`, or without one a market order at most `slippage` from the mark.
 
     `stop` and `take_profit` hold back this order, while a `bracket` closes what it opens. `trail`
-    makes a market order a stop that follows the best mark, at that share of it. `slippage` is 5%
-    for a stop or a trail, and otherwise 1%.
+    makes a market order a stop that follows the best mark, at that share of it. `slippage` is the
+    market's band for a stop or a trail, and otherwise 1%.
     """
     if kind not in get_args(Kind):
         raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(get_args(Kind))}")

@@ -3,9 +3,9 @@
 use crate::derives::*;
 use crate::*;
 
-/// The slippage of a stop, a trailing stop or a bracket's leg, unless its owner chooses one. It is the
-/// default band, so a stop accepts every price that a liquidation would.
-pub const STOP_SLIPPAGE: Rate = Rate(50_000);
+/// The slippage of a stop, a trailing stop or a bracket's leg, unless its owner chooses one. Only the
+/// market's band then limits it, so a stop accepts every price that a liquidation would.
+pub const STOP_SLIPPAGE: Rate = Rate::ONE;
 /// The same for any other market order.
 pub const MARKET_SLIPPAGE: Rate = Rate(10_000);
 

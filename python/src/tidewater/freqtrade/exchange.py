@@ -14,7 +14,6 @@ from freqtrade.exceptions import InvalidOrderException, PricingError, TemporaryE
 from ..ccxt import structures
 from ..ccxt.errors import translated
 from ..models import PastFill
-from ..orders import STOP_SLIPPAGE
 from ..values import Json, stamp
 
 FORCED = "forced-"
@@ -133,8 +132,11 @@ class Tidewater(freqtrade.exchange.Exchange):  # type: ignore[misc]
         return float(sum(it.parsed.change for it in items))
 
     def _get_stop_limit_rate(self, stop_price: float, order_types: Json, side: str) -> float:
-        """Freqtrade's own default of 1% would leave a stop unfilled where a liquidation fills."""
-        usual = {"stoploss_on_exchange_limit_ratio": 1 - float(STOP_SLIPPAGE)}
+        """Freqtrade's own default of 1% would leave a stop unfilled where a liquidation fills.
+
+        The venue trims a limit that is this far off to the market's band.
+        """
+        usual = {"stoploss_on_exchange_limit_ratio": 0.5}
         return float(super()._get_stop_limit_rate(stop_price, usual | order_types, side))
 
     def _get_params(

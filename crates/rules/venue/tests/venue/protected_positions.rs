@@ -253,7 +253,6 @@ fn stops_that_cannot_fill_do_not_hold_up_a_crashs_liquidations() {
 }
 
 #[test]
-#[should_panic = "the stop lost to a liquidation"]
 fn a_stop_with_the_default_slippage_beats_a_liquidation_in_a_wide_band() {
     let mut desk = usual_with(2, |deployment| {
         let market = &mut deployment.markets[0];

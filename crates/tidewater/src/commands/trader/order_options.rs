@@ -18,7 +18,7 @@ pub struct OptionArgs {
     /// Close what this order opens at a loss, when the mark reaches this price
     #[arg(long, value_name = "MARK", group = "bracket")]
     bracket_stop: Option<Price>,
-    /// How much worse than the mark those closes may fill
+    /// How much worse than the mark those closes may fill, within the market's band
     #[arg(long, value_name = "SHARE", default_value_t = STOP_SLIPPAGE, requires = "bracket")]
     bracket_slippage: Rate,
     /// Hold this market order as a stop that follows the best mark, at this share of it

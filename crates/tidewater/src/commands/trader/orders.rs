@@ -50,7 +50,7 @@ pub struct Order {
     /// Refuse the order if it would fill at once
     #[arg(long, requires = "price", conflicts_with = "ioc")]
     post_only: bool,
-    /// For a market order: how much worse than the mark it may fill [default: 0.05 with --stop or --trail, otherwise 0.01]
+    /// For a market order: how much worse than the mark it may fill [default: the market's band with --stop or --trail, otherwise 0.01]
     #[arg(long, value_name = "SHARE", conflicts_with = "price")]
     slippage: Option<Rate>,
     /// Never grow or flip the position, and end with it
@@ -267,10 +267,9 @@ impl DeadMansSwitch {
 fn a_stop_may_slip_as_far_as_a_liquidation_by_default() {
     use clap::{Args, FromArgMatches};
 
-    let band = Market::standard(MarketId(0), "BTC").band;
     for (flags, slippage) in [
-        ("--stop 90", band),
-        ("--trail 0.02", band),
+        ("--stop 90", Rate::ONE),
+        ("--trail 0.02", Rate::ONE),
         ("--stop 90 --slippage 0.002", Rate(2_000)),
         ("--take-profit 110", Rate(10_000)),
         ("--reduce-only", Rate(10_000)),

@@ -109,6 +109,7 @@ pub fn order_cells(
         OrderKind::Limit { price } => (Some(price), "limit".to_owned()),
         OrderKind::ImmediateOrCancel { price } => (Some(price), "ioc".to_owned()),
         OrderKind::PostOnly { price } => (Some(price), "post-only".to_owned()),
+        OrderKind::Market { slippage: Rate::ONE } => (None, "market within the band".to_owned()),
         OrderKind::Market { slippage } => (None, format!("market within {}", percent(slippage))),
     };
     let trigger = order.trigger.map(|trigger| match trigger {
