@@ -23,7 +23,6 @@ Money:
 - A bid that is cancelled and placed again in each block's first round counts for funding, although only the takers after it could meet it. Dust spread over many accounts may get a bystander's small orders cancelled.
 - One block clears all covered shortfalls, and one moves every switch after an outage, outside the work budget.
 - An agent's direct close may be refused behind 1,000 of a relative's orders.
-- The audit reports `bad_price` when a market is halted while its new price waits for the others. By reading, the alarm is false. Seed 74 of `a_deficit_beside_dead_marks_stays_within_the_bounds` at `c0c4d47d` shows it, under the present rule too.
 
 Replicas:
 

@@ -236,6 +236,8 @@ struct Open {
     /// The markets that pay funding in it. One that missed a settlement does once its price is back.
     paying: Vec<MarketId>,
     follows_outage: bool,
+    /// Whether prices that waited for others came into force in it.
+    ends_wait_for_prices: bool,
     /// The time since the last block, until it has been added to the markets' funding.
     unaccrued: Option<Span>,
     /// The accounts that were short already when its sweep began, and that it has deleveraged.

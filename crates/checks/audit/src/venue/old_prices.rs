@@ -11,7 +11,12 @@ use crate::report::{Findings, require};
 
 /// The prices that the audit saw turn old.
 #[derive(Default)]
-pub struct OldPrices(BTreeMap<Priced, OldPrice>);
+pub struct OldPrices {
+    each: BTreeMap<Priced, OldPrice>,
+    /// The earliest that a market began to wait which has been halted or delisted since. The wait still
+    /// counts from then.
+    halted_waits_from: Option<Stamp>,
+}
 
 struct OldPrice {
     /// Unknown if it was suspect, as it may have turned old before that too.
@@ -25,17 +30,18 @@ struct OldPrice {
 impl Venue {
     pub(super) fn note_doubt_for_old_prices(&mut self, of: Priced, doubt: Option<Doubt>) {
         if doubt == Some(Doubt::Halted) {
+            self.note_halt_in_a_wait(of);
             // A price that was waiting still comes into force, and no other does.
             let none = OldPrice { since: None, reported: None, medians: None };
-            let old = self.old_prices.0.remove(&of).map(|it| OldPrice {
+            let old = self.old_prices.each.remove(&of).map(|it| OldPrice {
                 since: None,
                 reported: it.reported.or(Some(self.now.stamp)),
                 ..it
             });
             let old = if self.doubts.of(of) == Some(Doubt::Old) { old } else { Some(none) };
-            return self.old_prices.0.extend(old.map(|it| (of, it)));
+            return self.old_prices.each.extend(old.map(|it| (of, it)));
         }
-        self.old_prices.0.remove(&of);
+        self.old_prices.each.remove(&of);
         let price = match of {
             Priced::Market { market } => self.world.scene.mark(market),
             Priced::Asset { asset } => self.world.scene.price(asset),
@@ -54,13 +60,24 @@ impl Venue {
             let medians = is_paused.then_some((Price::ZERO, Price::MAX));
             let reported = is_paused.then_some(since);
             let since = (!was_suspect).then_some(since);
-            self.old_prices.0.insert(of, OldPrice { since, reported, medians });
+            self.old_prices.each.insert(of, OldPrice { since, reported, medians });
         }
+    }
+
+    fn note_halt_in_a_wait(&mut self, of: Priced) {
+        let OldPrices { each, halted_waits_from } = &mut self.old_prices;
+        let now = self.reports.is_fresh(of, &self.world.terms).then_some(self.now.stamp);
+        let from = each.get(&of).map_or(Some(Stamp(0)), |it| it.reported.or(now));
+        let from = from.filter(|_| self.doubts.of(of) == Some(Doubt::Old));
+        *halted_waits_from = halted_waits_from.iter().copied().chain(from).min();
     }
 
     /// Ends a block.
     pub(super) fn note_reports_of_old_prices(&mut self) {
-        let all = self.old_prices.0.iter_mut();
+        if self.block.ends_wait_for_prices {
+            self.old_prices.halted_waits_from = None;
+        }
+        let all = self.old_prices.each.iter_mut();
         for (&of, old) in
             all.filter(|it| self.doubts.of(*it.0) == Some(Doubt::Old) || it.1.reported.is_some())
         {
@@ -81,7 +98,7 @@ impl Venue {
             it.medians.is_some_and(|it| (it.0..=it.1).contains(&price) || is_median())
         };
         matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Halted))
-            && self.old_prices.0.get(&of).is_none_or(was_median)
+            && self.old_prices.each.get(&of).is_none_or(was_median)
             && self.version.has(Change::LossesAwaitPrices)
     }
 
@@ -89,14 +106,17 @@ impl Venue {
     pub(super) fn may_have_waited_long(&self, of: Priced) -> bool {
         let waited = |it: &OldPrice| it.reported.map_or(0, |at| self.now.stamp.since(at).0);
         self.old_prices
-            .0
+            .each
             .get(&of)
             .is_none_or(|it| waited(it) > 2 * self.world.terms.price_age_max.0)
     }
 
     /// Checks a price that moves.
-    pub(super) fn check_return(&self, of: Priced, out: &mut Findings) {
-        let (OldPrices(all), terms) = (&self.old_prices, &self.world.terms);
+    pub(super) fn check_return(&mut self, of: Priced, out: &mut Findings) {
+        self.block.ends_wait_for_prices |=
+            matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Halted))
+                && self.doubts.final_price(of).is_none();
+        let (all, terms) = (&self.old_prices.each, &self.world.terms);
         // The doubts that an outage causes are declared after its block's prices.
         let is_dropped = |of| self.block.follows_outage && self.doubts.of(of).is_none();
         let since = |of| {
@@ -107,10 +127,11 @@ impl Venue {
         let is_checked = self.version.has(Change::LossesAwaitPrices) && !self.lacks_reports();
         let Some(own) = since(of).filter(|_| is_checked) else { return };
         let mut old = self.world.priced().filter(|it| self.doubts.of(*it) == Some(Doubt::Old));
-        let may_be_over = old.any(|of| {
-            let waited = |it: &OldPrice| it.reported.map(|at| self.now.stamp.since(at));
-            all.get(&of).is_none_or(|it| waited(it) >= Some(terms.price_age_max))
-        });
+        let is_over = |from: Option<Stamp>| {
+            from.is_some_and(|it| self.now.stamp.since(it) >= terms.price_age_max)
+        };
+        let may_be_over = is_over(self.old_prices.halted_waits_from)
+            || old.any(|of| all.get(&of).is_none_or(|it| is_over(it.reported)));
         let awaited = self.world.priced().find(|other| {
             since(*other).is_some_and(|it| it.0.abs_diff(own.0) <= terms.price_age_max.0)
                 && !self.reports.is_fresh(*other, terms)

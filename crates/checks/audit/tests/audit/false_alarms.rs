@@ -343,3 +343,24 @@ fn an_order_from_before_the_audit_began_is_revoked_too_late_and_sent_again() {
     assert_eq!(world.submit(vec![order]), Ok(done));
     assert_eq!(world.tape.audit_from(&state).violations, []);
 }
+
+#[test]
+fn a_wait_for_old_prices_counts_from_a_market_that_is_halted_or_delisted_meanwhile() {
+    let set = |status| Operation::SetMarketStatus { market: MARKET, status };
+    let (halt, open) = (set(MarketStatus::Halted), set(MarketStatus::Open));
+    let delist = Operation::Delist { market: MARKET, price: Price::whole(101) };
+    for operations in [vec![halt.clone()], vec![halt, open], vec![delist]] {
+        let mut world = World::found(Span::hours(1));
+        world.pass(2);
+        world.reporting = false;
+        world.pass(30);
+        (world.reporting, world.unreported) = (true, vec![DOLLARS, COINS]);
+        world.marks[0] = Price::whole(101);
+        world.pass(10);
+        (world.unreported, world.coin_price) = (vec![DOLLARS], Price::whole(11));
+        world.pass(5);
+        operations.into_iter().for_each(|it| _ = world.operate(VENUE, it).unwrap());
+        world.pass(30);
+        assert_eq!(world.tape.audit().violations, []);
+    }
+}

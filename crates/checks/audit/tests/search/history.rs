@@ -156,6 +156,20 @@ pub const FALSE_LOSSES: Mix = Mix {
     opening: |history| history.world.start_replica(),
 };
 
+/// Deficits that arise while marks are in doubt, among families.
+pub const DEAD_MARKS: Mix = Mix {
+    kinds: steps![
+        fall_beside_dead_marks 5, return_in_parts 1, flap 2, silence 2, take_home 2, withdraw 4,
+        pay_relatives 2, open 2, jump 3, drift 3, confirm 2, halt 2, link 1, outage 1, allowance 1
+    ],
+    themes: &[("", ""), ("", "link halt")],
+    diligence: [0.0, 0.3, 0.6],
+    opening: |history| {
+        history.begin_families();
+        history.world.start_replica()
+    },
+};
+
 /// Falls that come to light only after a lapse or an outage.
 pub const LATE_FALLS: Mix = Mix {
     kinds: steps![

@@ -110,6 +110,11 @@ fn nobody_bears_a_loss_that_is_not_real_or_that_a_second_key_took() {
 }
 
 #[test]
+fn a_deficit_beside_dead_marks_stays_within_the_bounds() {
+    search_under(&history::DEAD_MARKS, Setup::USUAL, 24, &["write-downs", "bankruptcies"]);
+}
+
+#[test]
 fn falls_that_are_reported_late_stay_within_the_bounds() {
     search(&history::LATE_FALLS, 12, &["held units kept", "held units returned", "write-downs"]);
 }

@@ -37,6 +37,29 @@ impl History {
         self.world.homes[1].hears = true;
     }
 
+    /// An asset in the pool falls while the marks' feeds are dead. The marks have moved when they return.
+    pub(super) fn fall_beside_dead_marks(&mut self) {
+        let asset = self.pick(&ASSETS[1..]);
+        let debtor = self.on_a_short_lien(asset, 20_000.0);
+        self.lose(debtor);
+        self.both_sides();
+        let percent = self.pick(&[95, 105]);
+        self.scale_marks(percent);
+        self.world.pass_promptly(20);
+        let marks = usize::from(self.markets);
+        self.world.feeds[..marks].iter_mut().for_each(|feed| feed.2 = true);
+        self.world.pass_promptly(3);
+        self.scale(self.feed_of(asset), 55);
+        let (paces, percent) = (self.pick(&[2, 14, 30]), self.pick(&[45, 80, 90, 110, 125]));
+        self.world.pass_promptly(paces);
+        self.withdraw();
+        self.scale_marks(percent);
+        for feed in 0..marks {
+            self.world.feeds[feed].2 = self.rng.random_bool(0.2);
+            self.world.pass_promptly(1);
+        }
+    }
+
     /// Every price moves while the venue or the reporter is down, and they return in two parts.
     pub(super) fn return_in_parts(&mut self) {
         self.begin_afresh();
