@@ -11,7 +11,7 @@ use wire::{Key, OVERTAKEN_MAX, Refusal, ShedOrder};
 
 use crate::overtaking::{Cancel, ShedOrders};
 
-const WAIT_MAX: Duration = Duration::from_micros(host::shedding::WAIT_MAX);
+const WAIT_MAX: Duration = Duration::from_micros(admission::shedding::WAIT_MAX);
 
 /// What a connection needs to know of a trade.
 #[derive(Clone)]

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::turns::Caller;
 use bytes::Bytes;
 use host::frame::FrameReader;
-use host::turns::Caller;
 use host::{Listener, Stream, Throttle};
 use prometheus_client::metrics::counter::Counter;
 use tokio_util::sync::CancellationToken;

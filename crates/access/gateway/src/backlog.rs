@@ -14,7 +14,7 @@ use crate::limits::{
     COMMAND_BYTES_ASSURED, CONNECTION_COMMAND_BYTES_MAX, CONNECTION_FULL_TIME_MAX,
 };
 
-const CALM: Duration = Duration::from_micros(host::shedding::CALM);
+const CALM: Duration = Duration::from_micros(admission::shedding::CALM);
 
 #[derive(Default)]
 pub(super) struct Backlog {

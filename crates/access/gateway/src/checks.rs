@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use admission::shedding::Shedding;
 use futures::future::{BoxFuture, ready};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::Host;
-use host::shedding::Shedding;
 use parking_lot::Mutex;
 use wire::{Refusal, Signed, Verified};
 

@@ -3,9 +3,9 @@
 //! A caller that wants a state which does not exist yet waits here, with no turn, and all such callers
 //! share one question for the next state. So a turn lasts only while the follower works.
 
+use admission::turns::{Caller, Turns};
 use bytes::Bytes;
 use client::Ledger;
-use host::turns::{Caller, Turns};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wire::stream::{Evidence, Selection};

@@ -42,10 +42,10 @@ use tokio_util::sync::CancellationToken;
 use wire::{Deployment, Key, LedgerId, Refusal};
 
 pub use accept::Permit;
+pub use admission::turns::Turn;
 pub use archive::{HistoryState, HistoryStatus};
 pub use daily::DailyStatements;
 pub use feed::{Conflated, Step, Subscriber};
-pub use host::turns::Turn;
 pub use metrics::Metrics;
 pub use proofs::{Courier, ProofReader};
 pub use quota::Quota;

@@ -39,7 +39,7 @@ pub const SILENCE_GRACE: Duration = Duration::from_secs(3);
 /// Unanswered commands on one connection. Further calls wait.
 pub const CONNECTION_COMMAND_BYTES_MAX: usize = 1 << 20;
 /// They wait for as long as a leader lets a burst wait. After that they are `overloaded`.
-pub const CONNECTION_FULL_TIME_MAX: Duration = Duration::from_micros(host::shedding::WAIT_MAX);
+pub const CONNECTION_FULL_TIME_MAX: Duration = Duration::from_micros(admission::shedding::WAIT_MAX);
 /// A relay's calls that wait for the one before: its widest window, and a frame's worth of proofs.
 pub const CONNECTION_RELAY_CALLS_MAX: usize = 256;
 pub const CONNECTION_PROOF_BYTES_MAX: usize = 1 << 20;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use host::turns::{Source, source_of};
+use admission::turns::{Source, source_of};
 use parking_lot::Mutex;
 
 use crate::limits::{CONNECTIONS_KEPT_MAX, CONNECTIONS_KEPT_ONE_IN, FEW_CONNECTIONS};

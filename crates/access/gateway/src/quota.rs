@@ -4,7 +4,7 @@
 //! a quiet trader there. The gateway can. It sends less than the leader has room for, refuses its
 //! busiest connections first, and assures each a little. Each kind of command has room of its own.
 
-use host::share::Share;
+use admission::share::Share;
 use wire::{CommandKind, Refusal};
 
 use crate::limits::{CANCEL_BYTES_MAX, COMMAND_BYTES_ASSURED, ORDER_BYTES_MAX};

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::turns::{Caller, Turn, Turns};
 use backing::{Form, Report, Verdict};
 use bytes::Bytes;
 use client::Client;
 use futures::future::join_all;
 use host::Priority;
-use host::turns::{Caller, Turn, Turns};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use wire::stream::Selection;

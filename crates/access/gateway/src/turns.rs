@@ -1,6 +1,6 @@
 //! Turns at slow work that is done for one caller at a time.
 
-use host::turns::{self, Caller, Turn};
+use admission::turns::{self, Caller, Turn};
 use wire::Refusal;
 
 use crate::Permit;

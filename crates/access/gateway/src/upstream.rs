@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::shedding::Shedding;
+use admission::turns::{Caller, Turn, Turns};
 use bytes::Bytes;
 use client::overtaking::ShedOrders;
 use client::{At, Forwarded, Ledger};
 use futures::future::BoxFuture;
-use host::shedding::Shedding;
-use host::turns::{Caller, Turn, Turns};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};

@@ -25,7 +25,6 @@ mod connection;
 mod credits;
 mod error;
 mod execute;
-mod fair;
 mod fingerprint;
 mod lead;
 pub mod limits;

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::iter;
 
-use host::share::Share;
+use admission::share::Share;
 use wire::{Key, OrderName, ShedOrder, Stamp};
 
 use super::Cancel;

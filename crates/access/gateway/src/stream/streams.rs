@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::turns::{Caller, Turn};
 use bytes::Bytes;
 use futures::{Stream, TryFutureExt, stream};
-use host::turns::{Caller, Turn};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use wire::stream::Response;

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use host::share::Share;
+use admission::share::Share;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;

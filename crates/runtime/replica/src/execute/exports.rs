@@ -3,8 +3,8 @@
 //! Each export has a turn, which it holds for as long as it holds any of the state. That may be
 //! longer than its reader waits.
 
+use admission::turns::Turn;
 use bytes::Bytes;
-use host::turns::Turn;
 use ledger::{Copying, Export, Ledger, Rules};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;

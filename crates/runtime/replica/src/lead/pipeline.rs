@@ -8,26 +8,26 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use admission::Trader;
 use foldhash::HashSet;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use host::{Pending, Priority, share};
-use ledger::Trader;
+use host::{Pending, Priority};
 use strum::VariantArray;
 use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
-use super::drain::Drain;
-use super::queue::Queue;
-use super::senders::{KINDS, Kind, Sender, Ticket};
 use super::traders::Traders;
-use super::weights::Turn;
 use crate::attest::{Asked, HalfSigned};
 use crate::connection::{Connection, Reply};
 use crate::limits::{CANCEL_BYTES_ASSURED, JUNK_COST};
 use crate::metrics::{Metrics, Stage};
 use crate::node::Node;
+use admission::drain::Drain;
+use admission::queue::Queue;
+use admission::senders::{KINDS, Kind, Sender, Ticket};
+use admission::{Turn, share};
 
 /// A signer may hold one part in this many of the room that its connection has left.
 const SIGNER_SHARE: usize = 4;
@@ -166,7 +166,7 @@ impl Pipeline {
         Self {
             capacity,
             batches_max,
-            unchecked: Queue::new(),
+            unchecked: Queue::default(),
             unproven: HashSet::default(),
             paused: vec![],
             batches: FuturesOrdered::new(),
@@ -178,7 +178,7 @@ impl Pipeline {
             ready_steps_max: usize::MAX,
             drain: Drain::default(),
             was_taken: [false; KINDS],
-            ready: Queue::new(),
+            ready: Queue::default(),
             stamp: Stamp(0),
             pool_until: 0,
             has_deferred: false,

@@ -5,17 +5,17 @@
 
 use std::task::{Context, Poll};
 
+use admission::Trader;
 use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use ledger::Trader;
 use wire::{Action, Command, Key};
 
 use super::logged::is_of_copies;
-use super::queue::Identify;
-use super::senders::{Sender, Ticket};
 use crate::execute::{LiveState, Reader};
+use admission::queue::Identify;
+use admission::senders::{Sender, Ticket};
 
 /// A sender's account is read again after this many microseconds, or once this many others' have been.
 const KEPT: u64 = 1_000_000;
@@ -67,7 +67,13 @@ impl Traders {
                 );
                 state.as_ref().inspect(|it| it.warm_traders(&accounts));
                 let answer = |(sender, signer, account): (Sender, Key, Option<Key>)| {
-                    (sender, state.as_ref().and_then(|it| it.trader(&signer, account.as_ref())))
+                    let found = state.as_ref().and_then(|it| it.trader(&signer, account.as_ref()));
+                    let trader = |ledger::Trader { account, credit, has_positions }| Trader {
+                        account,
+                        credit,
+                        has_positions,
+                    };
+                    (sender, found.map(trader))
                 };
                 questions.into_iter().map(answer).collect()
             };

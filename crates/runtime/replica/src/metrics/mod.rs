@@ -3,6 +3,8 @@
 mod relays;
 mod takings;
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -43,6 +45,8 @@ pub struct Metrics {
     refusals: ByCode,
     pub blocks: Counter,
     pub block_threads: Counter,
+    pub block_estimated_seconds: Counter<f64, AtomicU64>,
+    pub block_real_seconds: Counter<f64, AtomicU64>,
     pub commands: Counter,
     pub proofs: Counter,
     pub messages: Counter,
@@ -89,6 +93,16 @@ impl Metrics {
                 add,
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
+            ),
+            block_estimated_seconds: metric(
+                add,
+                "block_estimated_seconds",
+                "Time that the blocks which it led were expected to take to execute",
+            ),
+            block_real_seconds: metric(
+                add,
+                "block_real_seconds",
+                "Time that those blocks took. Far less than the estimate means that it sheds too soon",
             ),
             commands: metric(add, "commands", "Commands executed"),
             proofs: metric(add, "proofs", "Proofs executed"),

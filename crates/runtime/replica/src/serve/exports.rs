@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::turns::{Turn, Turns};
 use client::export::{BUSY, RESERVING, STAMP_PASSED, TURN_WAIT_MAX};
-use host::turns::{Turn, Turns};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::Response;

@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use admission::share::Share;
+use admission::turns::Caller;
 use client::overtaking::ShedOrders;
-use host::share::Share;
-use host::turns::Caller;
 use host::{Listener, Throttle};
 use tokio::task::JoinSet;
 use wire::stream::is_loopback;

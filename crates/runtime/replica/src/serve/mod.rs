@@ -1,6 +1,5 @@
 //! Serves the binary stream of [`wire::stream`].
 
-mod backlog;
 mod catch_up;
 mod deliveries;
 mod evidence;
@@ -44,7 +43,7 @@ pub struct Services {
     pub archive: Arc<Archive>,
     pub exports: Exports,
     /// A permit for each snapshot that may be on its way to a standby.
-    pub seeds: host::turns::Turns,
+    pub seeds: admission::turns::Turns,
     pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
 }

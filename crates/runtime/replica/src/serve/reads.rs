@@ -22,9 +22,9 @@ use super::Reply;
 use super::feeds::FeedNews;
 use super::subscribers::Subscriber;
 use crate::execute::{LiveState, Reader};
-use crate::fair::{Fifo, Line, Turns};
 use crate::metrics::Stage;
 use crate::node::Node;
+use admission::fair::{Fifo, Line, Turns};
 
 /// One visit to the state ends after this many reads or microseconds, and lets a block in.
 const VISIT_READS_MAX: usize = 256;

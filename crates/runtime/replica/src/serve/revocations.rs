@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::turns::Turns;
 use host::Throttle;
-use host::turns::Turns;
 use tokio::sync::OwnedSemaphorePermit;
 use wire::Span;
 

@@ -5,17 +5,8 @@ use std::fs;
 use std::path::Path;
 
 /// Any module may import these, and they import only each other.
-const SHARED: &[&str] = &[
-    "anchor",
-    "config",
-    "connection",
-    "error",
-    "fair",
-    "fingerprint",
-    "limits",
-    "metrics",
-    "pulls",
-];
+const SHARED: &[&str] =
+    &["anchor", "config", "connection", "error", "fingerprint", "limits", "metrics", "pulls"];
 
 /// Each other module, and all else that it may import. It must come after those.
 const STAGES: &[(&str, &[&str])] = &[

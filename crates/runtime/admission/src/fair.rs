@@ -66,7 +66,7 @@ impl<K: Copy> Schedule<K> {
         self.first.is_some_and(|(first, _)| first.number == slot.number)
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.first.iter().len() + self.rest.len()
     }
 

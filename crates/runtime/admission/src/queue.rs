@@ -6,11 +6,10 @@
 
 use std::collections::VecDeque;
 
-use ledger::Trader;
 use strum::VariantArray;
 
-use super::senders::{KINDS, Kind, Senders, Ticket};
-use super::weights::Turn;
+use crate::senders::{KINDS, Kind, Senders, Ticket};
+use crate::weights::{Trader, Turn};
 
 /// So many commands move to [`Senders`] at one look, which takes about a millisecond.
 const SORTED_AT_ONCE: usize = 512;
@@ -30,10 +29,16 @@ pub struct Queue<T> {
     crowded: Option<(u64, usize)>,
 }
 
-impl<T> Queue<T> {
-    pub fn new() -> Self {
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
         let (arrivals, bytes, steps, senders, crowded) = Default::default();
         Self { arrivals, bytes, steps, senders, crowded }
+    }
+}
+
+impl<T> Queue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     pub fn len(&self) -> usize {
@@ -214,7 +219,7 @@ mod tests {
         for (now, step_time, order) in
             [(CROWDED, 25.0, names), (CROWDED + 1, 1.0, by_turns), (0, 51.0, by_turns)]
         {
-            let mut queue = Queue::new();
+            let mut queue = Queue::default();
             push(&mut queue, &names[..2], 0);
             queue.look(now, CROWDED, step_time, &mut Nobody);
             push(&mut queue, &names[2..], now);
@@ -231,7 +236,7 @@ mod tests {
     fn turns_end_once_it_moves_quickly_and_nothing_passes_those_that_took_them() {
         let slow = ["b1", "a1", "a1", "a1", "a2"];
         for (served, left) in [(5, &slow[..]), (7, &["a1", "a2", "b1"])] {
-            let mut queue = Queue::new();
+            let mut queue = Queue::default();
             push(&mut queue, &["a1"; 8], 0);
             queue.look(2 * CROWDED, CROWDED, 1.0, &mut Nobody);
             (0..served).for_each(|_| _ = queue.pop(|_| true));
@@ -243,7 +248,7 @@ mod tests {
 
     #[test]
     fn a_command_goes_ahead_of_other_senders_and_never_of_its_own() {
-        let mut queue = Queue::new();
+        let mut queue = Queue::default();
         push(&mut queue, &["a1", "b1"], 0);
         for name in ["a2", "c1"] {
             queue.push_ahead(ticket(name, 0), name, 0, &mut Nobody);
@@ -253,7 +258,7 @@ mod tests {
 
     #[test]
     fn a_long_queue_is_sorted_in_pieces_and_keeps_each_senders_order() {
-        let mut queue = Queue::new();
+        let mut queue = Queue::default();
         push(&mut queue, &["a1"; 2 * SORTED_AT_ONCE], 0);
         queue.look(0, CROWDED, 1.0, &mut Nobody);
         assert!(queue.is_sorting() && queue.senders.len() == SORTED_AT_ONCE);

@@ -6,7 +6,7 @@
 
 use wire::{Done, InstructionResult, Outcome};
 
-use super::senders::Kind;
+use crate::senders::Kind;
 
 /// What a void step costs in turns. A flood of them gets a quarter of the steps that orders get.
 pub const VOID_COST: u64 = 4 * Kind::Order.cost();

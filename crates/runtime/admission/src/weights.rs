@@ -9,8 +9,8 @@
 //! the turn only when that is [confirmed](Weights::confirm).
 
 use foldhash::HashMap;
-use ledger::Trader;
 use slab::Slab;
+use wire::Usd;
 
 use crate::fair::{STEP, Schedule, Slot, VirtualTime};
 
@@ -22,6 +22,15 @@ const COMMON_WEIGHT: f64 = 1.0 / 8.0;
 const MATCHING_ASSUMED: VirtualTime = 16 * STEP;
 /// Payers that are idle and owe nothing are forgotten once there are this many, or twice the rest.
 const PAYERS_KEPT: usize = 1_024;
+
+/// The account that a sender acts for.
+#[derive(Clone, Copy)]
+pub struct Trader {
+    /// No other open account has this number.
+    pub account: u32,
+    pub credit: Usd,
+    pub has_positions: bool,
+}
 
 /// Whose share a command uses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

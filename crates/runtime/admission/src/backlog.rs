@@ -3,7 +3,7 @@
 //! The leader's queues cannot see that wait. Left alone it outgrows the orders' deadlines, and every
 //! block then fills with orders that have expired. There is no I/O here, and times are microseconds.
 
-use host::shedding::{OVERLOAD_WAIT_MAX, WAIT_MAX};
+use crate::shedding::{OVERLOAD_WAIT_MAX, WAIT_MAX};
 
 #[derive(Default)]
 pub struct Backlog {

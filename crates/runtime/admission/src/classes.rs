@@ -1,6 +1,5 @@
 //! Whose turn it is in a block: start-time fair queueing (Goyal, Vin and Cheng, 1996).
 
-use ledger::Arrears;
 use strum::VariantArray;
 
 /// A kind of work. Each has its own share of the thread, and what one leaves goes to the others.
@@ -18,6 +17,15 @@ pub enum Class {
     Cancels,
     /// Traders' other commands.
     Orders,
+}
+
+/// Background work that a block has left undone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arrears {
+    None,
+    Liquidation,
+    /// Nothing fills until it is done.
+    Pause,
 }
 
 pub const CLASSES: usize = Class::VARIANTS.len();
@@ -41,7 +49,7 @@ const ARREARS_MAX: u64 = 1_000_000;
 impl Class {
     /// Its share while every class has work. Margin depends on prices and proofs, which come in bursts.
     /// Traders keep three quarters of the thread beside liquidation, and two thirds beside a lasting backlog.
-    pub(super) fn weight(self) -> f64 {
+    pub fn weight(self) -> f64 {
         match self {
             Self::Prices | Self::Proofs => 12.0,
             Self::Backlog | Self::Cancels | Self::Orders => 3.0,

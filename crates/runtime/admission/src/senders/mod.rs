@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::{HashMap, HashSet};
-use ledger::Trader;
 use slab::Slab;
 use strum::VariantArray;
 pub use wire::CommandKind as Kind;
 
-use super::weights::{Place, Turn, Weights};
+use crate::weights::{Place, Trader, Turn, Weights};
 
 /// This many senders at the front of each kind are about to run, so their oldest orders are not shed early.
 const NEXT_UP: usize = 4;
@@ -25,7 +24,7 @@ const LEAD_MAX: u64 = 400;
 
 pub const KINDS: usize = Kind::VARIANTS.len();
 
-/// A connection, and a [name](super::logged::Names) for the signer that a command on it claims.
+/// A connection, and a short name for the signer that a command on it claims.
 pub type Sender = (u64, u64);
 
 /// What the queues need to know of a command.
@@ -63,7 +62,7 @@ pub struct Senders<T> {
     /// The cost that each kind has had, and the least among those that last waited.
     served: [u64; KINDS],
     least_served: u64,
-    /// What a cancel's step costs, which is more while most are [void](super::voids).
+    /// What a cancel's step costs, which is more while most are [void](crate::voids).
     pub cancel_cost: u64,
     /// The commands that may be shed, by their time and number.
     orders: BTreeMap<(u64, u64), usize>,
@@ -130,7 +129,7 @@ impl<T> Default for Senders<T> {
 }
 
 impl<T> Senders<T> {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.commands.len()
     }
 
