@@ -44,9 +44,14 @@ pub struct Metrics {
     stages: Vec<Histogram>,
     refusals: ByCode,
     pub blocks: Counter,
+<<<<<<< HEAD
     pub block_threads: Counter,
     pub block_estimated_seconds: Counter<f64, AtomicU64>,
     pub block_real_seconds: Counter<f64, AtomicU64>,
+=======
+    block_threads: Counter,
+    blocks_alone: ByCode,
+>>>>>>> main
     pub commands: Counter,
     pub proofs: Counter,
     pub messages: Counter,
@@ -94,6 +99,7 @@ impl Metrics {
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
             ),
+<<<<<<< HEAD
             block_estimated_seconds: metric(
                 add,
                 "block_estimated_seconds",
@@ -103,6 +109,12 @@ impl Metrics {
                 add,
                 "block_real_seconds",
                 "Time that those blocks took. Far less than the estimate means that it sheds too soon",
+=======
+            blocks_alone: metric(
+                add,
+                "blocks_alone",
+                "Blocks executed on one thread, by reason: `light_load`, `small_block` or `no_free_cores`",
+>>>>>>> main
             ),
             commands: metric(add, "commands", "Commands executed"),
             proofs: metric(add, "proofs", "Proofs executed"),
@@ -181,6 +193,11 @@ impl Metrics {
     /// Records a stage that ran between two readings of the boot-time clock.
     pub fn time(&self, stage: Stage, from: u64, to: u64) {
         self.stages[stage as usize].observe(to.saturating_sub(from) as f64 / 1e6);
+    }
+
+    pub fn count_threads(&self, (threads, alone): (u64, Option<runner::Alone>)) {
+        self.block_threads.inc_by(threads);
+        alone.inspect(|it| _ = self.blocks_alone.get_or_create(&[("reason", it.name())]).inc());
     }
 
     pub fn refused(&self, refusal: &Refusal) {
