@@ -44,14 +44,10 @@ pub struct Metrics {
     stages: Vec<Histogram>,
     refusals: ByCode,
     pub blocks: Counter,
-<<<<<<< HEAD
-    pub block_threads: Counter,
     pub block_estimated_seconds: Counter<f64, AtomicU64>,
     pub block_real_seconds: Counter<f64, AtomicU64>,
-=======
     block_threads: Counter,
     blocks_alone: ByCode,
->>>>>>> main
     pub commands: Counter,
     pub proofs: Counter,
     pub messages: Counter,
@@ -99,7 +95,6 @@ impl Metrics {
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
             ),
-<<<<<<< HEAD
             block_estimated_seconds: metric(
                 add,
                 "block_estimated_seconds",
@@ -109,12 +104,11 @@ impl Metrics {
                 add,
                 "block_real_seconds",
                 "Time that those blocks took. Far less than the estimate means that it sheds too soon",
-=======
+            ),
             blocks_alone: metric(
                 add,
                 "blocks_alone",
                 "Blocks executed on one thread, by reason: `light_load`, `small_block` or `no_free_cores`",
->>>>>>> main
             ),
             commands: metric(add, "commands", "Commands executed"),
             proofs: metric(add, "proofs", "Proofs executed"),
