@@ -10,7 +10,6 @@ const SHARED: &[&str] = &[
     "config",
     "connection",
     "error",
-    "fair",
     "fingerprint",
     "limits",
     "metrics",
