@@ -12,6 +12,7 @@
 //! - `released/` pins that release's layouts.
 
 mod added;
+mod events;
 #[cfg(test)]
 mod released;
 
@@ -19,6 +20,7 @@ use std::io;
 
 use bytes::Bytes;
 
+pub use self::events::BlockEvents;
 use crate::derives::*;
 use crate::*;
 
@@ -154,6 +156,9 @@ pub enum Request {
     Read(Question),
     /// To a gateway. Answered by `Replicas`.
     Replicas { challenge: Hash },
+    /// From a listed feed server to a replica. Answered by `Events` for every block numbered above
+    /// `after`. They begin with the replica's newest block if it has none such yet, or no longer all.
+    Events { after: Option<u64> },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -258,6 +263,7 @@ pub enum Response {
     SignedReceipt(AbridgedAnswer),
     SignedAnswer(SignedAnswer),
     Replicas(ReplicaEvidence),
+    Events(BlockEvents),
 }
 
 impl Response {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use feeds::limits::*;
+
 /// Open client connections. At the limit, the longest silent one makes way for a new one.
 pub const CONNECTIONS_MAX: usize = 4_096;
 /// Open files that clients can never take: the log's segments, snapshots, records, peers and monitors.
@@ -44,25 +46,11 @@ pub const JUNK_CREDIT: Duration = Duration::from_millis(100);
 
 /// Unanswered queries, and feeds that wait for a snapshot, on a connection. Further calls wait.
 pub const QUESTIONS_MAX: usize = 4_096;
-/// Feeds over all connections.
-pub const FEEDS_MAX: usize = 1 << 22;
-/// What a connection may have even then.
-pub const FEEDS_ASSURED: usize = HEAVY_FEED_WEIGHT;
-/// A feed of a book, of trades or of prices counts as this many, because most blocks update it.
-pub const HEAVY_FEED_WEIGHT: usize = 1_024;
-/// So does a feed of an account that already has this many.
-pub const LIGHT_FEEDS_MAX: usize = 16;
 /// `Records` and `Proofs` streams over all connections.
 pub const STREAMS_MAX: usize = 4_096;
 
 /// What a connection may have even then, so that no relay can shut another out.
 pub const STREAMS_ASSURED: usize = 1;
-/// Events that are kept in memory for feeds that resume. Older ones are read from the records.
-pub const REPLAY_EVENTS_MAX: usize = 1 << 18;
-/// How far back a feed may resume, not counting any time for which its ledger stood still.
-pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
-/// It may always go back this many paces, since a silent server takes several to notice.
-pub const REPLAY_PACES_MIN: u64 = 20;
 
 /// Snapshots on their way to standbys. Each keeps its parts on disk.
 pub const SEEDS_MAX: usize = 2;

@@ -288,6 +288,7 @@ impl Session {
             }
             Request::Announce(_)
             | Request::Notices { .. }
+            | Request::Events { .. }
             | Request::Export { .. }
             | Request::Revoked { .. }
             | Request::Forward { .. }

@@ -1,27 +1,21 @@
 //! Serves the binary stream of [`wire::stream`].
 
 mod backlog;
-mod catch_up;
 mod deliveries;
 mod evidence;
 mod exports;
-mod feeds;
+pub mod feeds;
 mod forwarding;
 mod listener;
 mod log;
 mod reads;
-mod recent;
 mod revocations;
 mod session;
 mod streams;
-mod subscribers;
 
 use std::sync::Arc;
 
-use tokio::sync::mpsc::UnboundedSender;
-
 pub use exports::Exports;
-pub use feeds::{FeedNews, run as run_feeds};
 pub use forwarding::Forwarding;
 pub use listener::listen;
 pub use reads::start_reads;
@@ -38,7 +32,7 @@ pub struct Services {
     pub lead: lead::Entrance,
     pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
-    pub feeds: UnboundedSender<FeedNews>,
+    pub feeds: feeds::Entrance,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,

@@ -15,12 +15,10 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
 use wire::stream::{Consistency, Response};
 use wire::{
-    BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, Topic, View,
+    BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, View,
 };
 
 use super::Reply;
-use super::feeds::FeedNews;
-use super::subscribers::Subscriber;
 use crate::execute::{LiveState, Reader};
 use crate::fair::{Fifo, Line, Turns};
 use crate::metrics::Stage;
@@ -46,10 +44,8 @@ enum Purpose {
     Query,
     /// Its answer or refusal is signed for this question.
     Signed(Box<Question>),
-    /// It starts a feed of this topic, with this sequence number.
-    Snapshot(Topic, u64),
-    /// It ends a resumed feed if it is refused, and otherwise sends nothing.
-    Check,
+    /// Its answer or refusal goes to this function, and not to the connection.
+    HandOver(Box<dyn FnOnce(Result<(BlockInfo, View), Refusal>) + Send>),
     /// Its answer goes out under this replica's signature.
     Outcome,
     /// So does this one's.
@@ -102,36 +98,26 @@ impl Reads {
         _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
 
-    /// Sends a feed's snapshot, and then reports to the feeds' task.
-    pub fn snapshot(
+    /// Gives the answer to `then`, on the thread that finishes answers, unless the connection has ended.
+    pub fn hand_over(
         &self,
         reply: Reply,
-        query: Query,
-        (topic, sequence): (Topic, u64),
+        (query, how): (Query, Consistency),
         turn: OwnedSemaphorePermit,
+        then: impl FnOnce(Result<(BlockInfo, View), Refusal>) + Send + 'static,
     ) {
-        let purpose = Purpose::Snapshot(topic, sequence);
-        _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
-    }
-
-    /// Ends a resumed feed if `query` is refused, as its snapshot would have been.
-    pub fn check(&self, reply: Reply, query: Query, turn: OwnedSemaphorePermit) {
-        _ = self.committed.send(Read { reply, query, purpose: Purpose::Check, _turn: turn });
+        let purpose = Purpose::HandOver(Box::new(then));
+        _ = self.queue(how).send(Read { reply, query, purpose, _turn: turn });
     }
 }
 
 /// Starts the tasks behind queries and snapshots.
-pub fn start_reads(
-    node: &Arc<Node>,
-    reader: Reader,
-    to_feeds: UnboundedSender<FeedNews>,
-    tasks: &mut JoinSet<()>,
-) -> Reads {
+pub fn start_reads(node: &Arc<Node>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
     let (committed, for_desk) = mpsc::unbounded_channel();
     let reads = Reads { linearizable, committed: committed.clone() };
-    tasks.spawn(pass_barriers(node.clone(), for_barrier, committed, to_feeds.clone()));
-    tasks.spawn(answer_in_turn(node.clone(), reader, for_desk, to_feeds));
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, committed));
+    tasks.spawn(answer_in_turn(node.clone(), reader, for_desk));
     reads
 }
 
@@ -139,7 +125,6 @@ async fn pass_barriers(
     node: Arc<Node>,
     mut reads: UnboundedReceiver<Read>,
     desk: UnboundedSender<Read>,
-    feeds: UnboundedSender<FeedNews>,
 ) {
     let mut batch = vec![];
     while reads.recv_many(&mut batch, usize::MAX).await > 0 {
@@ -147,19 +132,14 @@ async fn pass_barriers(
         for read in std::mem::take(&mut batch) {
             match &passed {
                 Ok(()) => _ = desk.send(read),
-                Err(refusal) => read.refuse(refusal.clone(), &feeds),
+                Err(refusal) => read.refuse(refusal.clone()),
             }
         }
     }
 }
 
-async fn answer_in_turn(
-    node: Arc<Node>,
-    reader: Reader,
-    mut reads: UnboundedReceiver<Read>,
-    feeds: UnboundedSender<FeedNews>,
-) {
-    let (worker, unsent) = (node.host.worker("query", feeds), Arc::<Mutex<Unsent>>::default());
+async fn answer_in_turn(node: Arc<Node>, reader: Reader, mut reads: UnboundedReceiver<Read>) {
+    let (worker, unsent) = (node.host.worker("query", ()), Arc::<Mutex<Unsent>>::default());
     let (mut desk, mut arrived) = (Desk::default(), vec![]);
     loop {
         if (desk.is_idle() || !reads.is_empty())
@@ -179,7 +159,7 @@ async fn answer_in_turn(
                     unsent.lock().push((read.reply.connection.id, ()), (read, answer), 1);
                 }
                 let next = std::iter::from_fn(move || Some(unsent.lock().pop()?.0));
-                worker.submit(move |feeds| send(&node, next.take(count), feeds));
+                worker.submit(move |()| send(&node, next.take(count)));
                 desk
             })
             .await;
@@ -249,25 +229,23 @@ impl Desk {
     }
 }
 
-fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
-    let mut started = vec![];
+fn send(node: &Node, answered: impl Iterator<Item = Ready>) {
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         let (at, answer) = match answer {
             Ok((at, answer)) => (at, answer()),
             Err(refusal) => {
-                read.refuse(refusal, feeds);
+                read.refuse(refusal);
                 continue;
             }
         };
         match (answer, &read.purpose) {
             // A gateway must see this one, to turn to another replica.
-            (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal, feeds),
+            (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal),
             (answer, Purpose::Signed(question)) => {
                 let (origin, key) = (node.config.origin(), &node.config.identity);
                 read.reply.send(Response::SignedAnswer(question.answer(origin, at, answer, key)));
             }
-            (Err(refusal), _) => read.refuse(refusal, feeds),
-            (Ok(_), Purpose::Check) => {}
+            (Err(refusal), _) => read.refuse(refusal),
             (Ok(view), Purpose::Query) => read.reply.send(Response::View { at, view }),
             (Ok(view), Purpose::Outcome) => {
                 let (Query::Outcome { command }, View::Outcome(receipt)) = (read.query, view)
@@ -288,24 +266,20 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                 read.reply
                     .send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
             }
-            (Ok(view), &Purpose::Snapshot(topic, sequence)) => {
-                read.reply.send(Response::Snapshot { sequence, at, view });
-                started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
+            (Ok(view), Purpose::HandOver(_)) => {
+                if let Purpose::HandOver(then) = read.purpose {
+                    then(Ok((at, view)));
+                }
             }
         }
-    }
-    if !started.is_empty() {
-        _ = feeds.send(FeedNews::Started(started));
     }
 }
 
 impl Read {
-    fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
+    fn refuse(self, refusal: Refusal) {
         match self.purpose {
-            Purpose::Query | Purpose::Signed(_) | Purpose::Outcome | Purpose::Revoked => {
-                self.reply.refuse(refusal)
-            }
-            _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
+            Purpose::HandOver(then) => then(Err(refusal)),
+            _ => self.reply.refuse(refusal),
         }
     }
 }

@@ -100,9 +100,9 @@ async fn a_feed_resumes_across_a_long_stop_of_its_ledger() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_feed_resumes_across_more_events_than_memory_keeps() {
+async fn a_feed_resumes_across_a_very_large_block() {
     resumes_without_a_snapshot(async |group| {
-        group.run(&alice(), send_urgent(REPLAY_EVENTS_MAX as u64)).await;
+        group.run(&alice(), send_urgent(1 << 18)).await;
         pass(2_000).await;
     })
     .await;

@@ -1,0 +1,86 @@
+//! Brings feeds that start up to the newest block, one slice at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use wire::Topic;
+
+use crate::audience::{Audience, Subscriber};
+use crate::{FeedId, Outlet, Window};
+
+/// A step ends after this many updates have been looked at or sent, which takes about 0.1 ms.
+const STEP_WORK_MAX: usize = 2_048;
+/// It covers this many blocks however much work they are, so that it gains on the live ones.
+const STEP_BLOCKS_MIN: usize = 2;
+
+pub struct Replays<O> {
+    running: Option<Replay<O>>,
+    /// By slice. Feeds that come while their slice's replay runs share the next.
+    waiting: BTreeMap<usize, Replay<O>>,
+    order: VecDeque<usize>,
+}
+
+struct Replay<O> {
+    slice: usize,
+    audience: Audience<O>,
+    /// All of them have been sent their updates up to this block.
+    through: u64,
+}
+
+/// Feeds whose replay has ended.
+pub struct Replayed<O> {
+    pub subscribers: Vec<(Topic, Subscriber<O>)>,
+    /// Whether they have all up to the newest block. If not, blocks that they needed are gone.
+    pub is_complete: bool,
+}
+
+impl<O> Default for Replays<O> {
+    fn default() -> Self {
+        Self { running: None, waiting: BTreeMap::new(), order: VecDeque::new() }
+    }
+}
+
+impl<O: Outlet> Replays<O> {
+    pub fn is_idle(&self) -> bool {
+        self.running.is_none() && self.order.is_empty()
+    }
+
+    pub fn add(&mut self, slice: usize, topic: Topic, subscriber: Subscriber<O>) {
+        let replay = self.waiting.entry(slice).or_insert_with(|| {
+            self.order.push_back(slice);
+            Replay { slice, audience: Audience::default(), through: u64::MAX }
+        });
+        replay.through = replay.through.min(subscriber.seen);
+        replay.audience.add(topic, subscriber);
+    }
+
+    pub fn remove(&mut self, slice: usize, topic: &Topic, id: FeedId) {
+        let replays = self.running.iter_mut().chain(self.waiting.get_mut(&slice));
+        replays.for_each(|it| it.audience.remove(topic, id));
+    }
+
+    /// Does part of one replay, and adds what that took to `work`.
+    pub fn step(&mut self, window: &Window, work: &mut usize) -> Option<Replayed<O>> {
+        let mut replay = match self.running.take() {
+            Some(running) => running,
+            None => self.waiting.remove(&self.order.pop_front()?)?,
+        };
+        let blocks = window.after(replay.through);
+        let is_complete = blocks.is_some();
+        for (count, block) in blocks.into_iter().flatten().enumerate() {
+            if count >= STEP_BLOCKS_MIN && is_spent(*work) {
+                self.running = Some(replay);
+                return None;
+            }
+            *work += 1 + replay.audience.send(block, replay.slice);
+            replay.through = block.at.number;
+        }
+        let subscribers = replay.audience.into_list();
+        *work += subscribers.len();
+        Some(Replayed { subscribers, is_complete })
+    }
+}
+
+/// Whether this much work fills a step.
+pub fn is_spent(work: usize) -> bool {
+    work >= STEP_WORK_MAX
+}

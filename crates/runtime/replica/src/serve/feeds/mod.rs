@@ -1,0 +1,206 @@
+//! Runs a [`Hub`] for a replica or a feed server: takes its calls, and fetches what it needs.
+//!
+//! A server that gets no blocks ends its feeds, so that subscribers move on rather than trust the silence.
+
+mod refill;
+mod replica;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use feeds::{Answer, Hub, Needs, Opening, Outlet, Question, Window};
+use futures::future::BoxFuture;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{Interval, MissedTickBehavior};
+use wire::stream::{BlockEvents, Response, Resume};
+use wire::{Protocol, Refusal, Topic};
+
+pub use replica::{News, of_replica};
+
+use crate::connection::{Connection, Reply};
+
+/// Feeds end after this many ticks without a block, which together make half of `stale_after`.
+/// Counting ticks keeps a server that was itself paused from ending them as it wakes.
+const SILENT_TICKS_MAX: u32 = 4;
+/// The calls that are taken between two looks for a new block: about 0.1 ms of work.
+const CALLS_PER_TURN: usize = 128;
+
+/// What a hub's server knows of the ledger, apart from its blocks.
+pub trait Backend: Send + Sync {
+    fn require_sound(&self) -> Result<(), Refusal>;
+
+    /// The ledger's last block, by a linearizable read.
+    fn last_block(&self) -> BoxFuture<'static, Result<u64, Refusal>>;
+
+    /// Has the `question` answered at the `hub`, unless the reply's connection ends first.
+    fn ask(&self, question: Question, reply: Reply, turn: OwnedSemaphorePermit, hub: Entrance);
+}
+
+/// The way in. Its queue is bounded by the questions that each connection may have outstanding.
+#[derive(Clone)]
+pub struct Entrance {
+    calls: UnboundedSender<Call>,
+    window: watch::Receiver<Window>,
+}
+
+enum Call {
+    Open(Opening<Reply>),
+    Answered(Answer),
+    Leave(Reply, OwnedSemaphorePermit),
+    Mark(Reply, OwnedSemaphorePermit),
+    Closed(u64),
+}
+
+impl Entrance {
+    pub fn open(
+        &self,
+        outlet: Reply,
+        topic: Topic,
+        resume: Option<Resume>,
+        turn: OwnedSemaphorePermit,
+    ) {
+        _ = self.calls.send(Call::Open(Opening { outlet, topic, resume, turn }));
+    }
+
+    pub fn leave(&self, reply: Reply, turn: OwnedSemaphorePermit) {
+        _ = self.calls.send(Call::Leave(reply, turn));
+    }
+
+    pub fn mark(&self, reply: Reply, turn: OwnedSemaphorePermit) {
+        _ = self.calls.send(Call::Mark(reply, turn));
+    }
+
+    pub fn close(&self, connection: &Connection) {
+        _ = self.calls.send(Call::Closed(connection.id));
+    }
+
+    pub fn answer(&self, answer: Answer) {
+        _ = self.calls.send(Call::Answered(answer));
+    }
+}
+
+pub struct Feeds {
+    pub hub: Hub<Reply>,
+    backend: Arc<dyn Backend>,
+    /// Where records are read, to fill the window after a start.
+    ledger: client::Ledger,
+    protocol: Protocol,
+    entrance: Entrance,
+    calls: UnboundedReceiver<Call>,
+    arrived: Vec<Call>,
+    confirming: JoinSet<Result<u64, Refusal>>,
+    refilling: JoinSet<Vec<BlockEvents>>,
+    ticks: Option<Interval>,
+    silent_ticks: u32,
+    gauge: Gauge,
+}
+
+impl Feeds {
+    /// It shows the number of open feeds in `gauge`.
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        ledger: client::Ledger,
+        protocol: Protocol,
+        gauge: Gauge,
+    ) -> Self {
+        let (hub, (sender, calls)) = (Hub::new(ledger.id(), protocol), mpsc::unbounded_channel());
+        let entrance = Entrance { calls: sender, window: hub.window() };
+        let (arrived, confirming, refilling, ticks, silent_ticks) = Default::default();
+        Self {
+            hub,
+            backend,
+            ledger,
+            protocol,
+            entrance,
+            calls,
+            arrived,
+            confirming,
+            refilling,
+            ticks,
+            silent_ticks,
+            gauge,
+        }
+    }
+
+    pub fn entrance(&self) -> Entrance {
+        self.entrance.clone()
+    }
+
+    pub fn publish(&mut self, block: BlockEvents) {
+        self.silent_ticks = 0;
+        self.end_unless_live();
+        self.hub.publish(block);
+    }
+
+    pub fn require_live(&self) -> Result<(), Refusal> {
+        if self.silent_ticks > SILENT_TICKS_MAX {
+            return Err(Refusal::unavailable("this server has stopped receiving blocks"));
+        }
+        self.backend.require_sound()
+    }
+
+    /// Waits for anything but a block, and works on it briefly. Cancel-safe.
+    pub async fn take_turn(&mut self) {
+        if self.hub.has_work() || !self.calls.is_empty() {
+            // The last block's updates may wait to be written by this thread.
+            yield_now().await;
+        }
+        // A timer belongs to the runtime that makes it.
+        let ticks = self.ticks.get_or_insert_with(|| {
+            let silence = Duration::from(self.protocol.stale_after) / 2;
+            let mut ticks = tokio::time::interval(silence / SILENT_TICKS_MAX);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            ticks
+        });
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                self.silent_ticks = self.silent_ticks.saturating_add(1);
+                self.gauge.set(self.hub.feeds() as i64);
+            }
+            Some(Ok(last)) = self.confirming.join_next() => self.hub.confirmed(last),
+            Some(Ok(blocks)) = self.refilling.join_next() => self.hub.refilled(blocks),
+            _ = self.calls.recv_many(&mut self.arrived, CALLS_PER_TURN) => {}
+            () = std::future::ready(()), if self.hub.has_work() => {}
+        }
+        let live = self.end_unless_live();
+        for call in self.arrived.drain(..) {
+            match (call, &live) {
+                (Call::Open(Opening { outlet, .. }) | Call::Mark(outlet, _), Some(refusal)) => {
+                    outlet.refuse(refusal.clone());
+                }
+                (Call::Open(opening), None) => self.hub.open(opening),
+                (Call::Mark(reply, _turn), None) => {
+                    reply.answer(self.hub.mark(reply.connection.id).map(Response::Mark));
+                }
+                (Call::Answered(answer), _) => self.hub.answered(answer),
+                (Call::Leave(reply, _turn), _) => self.hub.leave(reply.id()),
+                (Call::Closed(connection), _) => self.hub.close(connection),
+            }
+        }
+        self.hub.step();
+        self.meet_needs();
+    }
+
+    /// Gives the reason, if there is one.
+    fn end_unless_live(&mut self) -> Option<Refusal> {
+        self.require_live().inspect_err(|refusal| self.hub.end_all(refusal)).err()
+    }
+
+    fn meet_needs(&mut self) {
+        let Needs { questions, last_block, blocks_after } = self.hub.needs();
+        for (question, reply, turn) in questions {
+            self.backend.ask(question, reply, turn, self.entrance());
+        }
+        if last_block {
+            self.confirming.spawn(self.backend.last_block());
+        }
+        if let Some(positions) = blocks_after {
+            let (ledger, window) = (self.ledger.clone(), self.hub.window());
+            self.refilling.spawn(refill::earlier_blocks(ledger, self.protocol, window, positions));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! A replica's part in feeds: it encodes each block's events once, for feed servers and its own hub.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use client::Client;
+use feeds::{Encoder, Question};
+use futures::future::BoxFuture;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::UnboundedReceiver;
+use wire::stream::{BlockEvents, Response};
+use wire::{Refusal, Stamp};
+
+use super::{Backend, Entrance, Feeds};
+use crate::connection::Reply;
+use crate::execute::Executed;
+use crate::metrics::Stage;
+use crate::node::Node;
+use crate::peers::EarlyUpdates;
+use crate::serve::reads::Reads;
+
+pub enum News {
+    Block(Arc<Executed>),
+    /// From blocks that the leader has executed first.
+    Early(Vec<EarlyUpdates>),
+    /// The state has been replaced with the one after this block.
+    Restored(u64),
+}
+
+struct OwnState {
+    node: Arc<Node>,
+    reads: Reads,
+}
+
+/// The way into a replica's feeds, and the task behind them.
+pub fn of_replica(
+    node: Arc<Node>,
+    reads: Reads,
+    mut news: UnboundedReceiver<News>,
+) -> (Entrance, impl Future<Output = ()>) {
+    let client = Client::new(node.host.clone(), node.config.deployment.clone());
+    let ledger = client.ledgers()[node.config.ledger.index()].clone();
+    let backend = Arc::new(OwnState { node: node.clone(), reads });
+    let mut feeds = Feeds::new(backend, ledger, *node.protocol(), node.metrics.feeds.clone());
+    (feeds.entrance(), async move {
+        let mut encoder = Encoder::default();
+        loop {
+            tokio::select! {
+                biased;
+                Some(news) = news.recv() => learn(&node, &mut feeds, &mut encoder, news),
+                () = feeds.take_turn() => {}
+            }
+        }
+    })
+}
+
+fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) {
+    match news {
+        News::Block(block) => {
+            let Executed { head, effects, .. } = &*block;
+            let restored = head.restores.last().map_or(Stamp(0), |it| it.stamp);
+            feeds.publish(encoder.encode(head.block, restored, effects));
+            node.metrics.time(Stage::Feed, head.executed_at, node.now());
+        }
+        News::Early(_) if feeds.require_live().is_err() => {}
+        News::Early(accounts) => {
+            accounts
+                .iter()
+                .for_each(|it| feeds.hub.publish_early(it.account, it.after, &it.updates));
+        }
+        News::Restored(block) => {
+            let cause = format_args!("this replica has loaded the state after block {block}");
+            feeds.hub.clear(&Refusal::unavailable(cause));
+        }
+    }
+}
+
+impl Backend for OwnState {
+    fn require_sound(&self) -> Result<(), Refusal> {
+        self.node.require_sound()
+    }
+
+    fn last_block(&self) -> BoxFuture<'static, Result<u64, Refusal>> {
+        let node = self.node.clone();
+        Box::pin(async move {
+            node.barrier().await?;
+            Ok(node.head.borrow().as_ref().map_or(0, |head| head.block.number))
+        })
+    }
+
+    fn ask(&self, question: Question, reply: Reply, turn: OwnedSemaphorePermit, hub: Entrance) {
+        let asked = (question.query.clone(), question.consistency);
+        self.reads.hand_over(reply, asked, turn, move |read| hub.answer(question.answer(read)));
+    }
+}
+
+impl Entrance {
+    /// Answers a call of `Events`, as fast as its reader goes, and returns why it had to stop.
+    pub async fn stream_events(
+        mut self,
+        node: Arc<Node>,
+        reply: Reply,
+        after: Option<u64>,
+    ) -> Refusal {
+        let mut last: Option<Arc<BlockEvents>> = None;
+        let Err(refusal): Result<Infallible, _> = async {
+            loop {
+                reply.connection.outbox.room().await;
+                let next = {
+                    let window = self.window.borrow_and_update();
+                    match &last {
+                        None => after.and_then(|it| window.after(it)?.next()).or(window.newest()),
+                        Some(last) => {
+                            let is_kept =
+                                window.get(last.at.number).is_some_and(|it| it.at == last.at);
+                            let rest = window.after(last.at.number).filter(|_| is_kept);
+                            rest.ok_or_else(|| Refusal::unavailable("the next block is gone"))?
+                                .next()
+                        }
+                    }
+                    .cloned()
+                };
+                node.require_sound()?;
+                match next {
+                    Some(block) => reply.send(Response::Events((**last.insert(block)).clone())),
+                    None => self.window.changed().await.map_err(Refusal::unavailable)?,
+                }
+            }
+        }
+        .await;
+        refusal
+    }
+}
