@@ -10,6 +10,7 @@ mod listener;
 mod log;
 mod reads;
 mod revocations;
+mod servers;
 mod session;
 mod streams;
 
