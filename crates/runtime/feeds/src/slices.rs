@@ -195,8 +195,8 @@ mod tests {
         let topics = [Topic::Account { account }, Topic::Collateral { account }];
         let others =
             [Topic::Book { market }, Topic::Trades { market }, Topic::Prices, Topic::Links];
-        assert_eq!(topics.map(|it| slice_of(&it)), [0, 0]);
-        assert_eq!(others.map(|it| slice_of(&it)), [0, 0, 0, 0]);
+        assert_eq!(topics.map(|it| slice_of(&it)), [17, 194]);
+        assert_eq!(others.map(|it| slice_of(&it)), [45, 93, 239, 31]);
         let events = wire::encode(&vec![breach(account)]);
         let update = |name| [&[38, 0, 0, 0], &events[..], &[name]].concat();
         assert_eq!(encode(vec![breach(account)]).updates, [update(0), update(1)].concat());
