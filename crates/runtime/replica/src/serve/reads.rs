@@ -33,6 +33,8 @@ const SLOW_READS_MAX: usize = 4;
 /// By connection.
 type Waiting = Turns<u64, Fifo<Read>>;
 
+type Viewed = Result<(BlockInfo, View), Refusal>;
+
 struct Read {
     reply: Reply,
     query: Query,
@@ -45,7 +47,7 @@ enum Purpose {
     /// Its answer or refusal is signed for this question.
     Signed(Box<Question>),
     /// Its answer or refusal goes to this function, and not to the connection.
-    HandOver(Box<dyn FnOnce(Result<(BlockInfo, View), Refusal>) + Send>),
+    HandOver(Box<dyn FnOnce(Viewed) + Send>),
     /// Its answer goes out under this replica's signature.
     Outcome,
     /// So does this one's.
@@ -104,7 +106,7 @@ impl Reads {
         reply: Reply,
         (query, how): (Query, Consistency),
         turn: OwnedSemaphorePermit,
-        then: impl FnOnce(Result<(BlockInfo, View), Refusal>) + Send + 'static,
+        then: impl FnOnce(Viewed) + Send + 'static,
     ) {
         let purpose = Purpose::HandOver(Box::new(then));
         _ = self.queue(how).send(Read { reply, query, purpose, _turn: turn });
