@@ -12,6 +12,7 @@
 //! - `released/` pins that release's layouts.
 
 mod added;
+mod events;
 #[cfg(test)]
 mod released;
 
@@ -19,6 +20,7 @@ use std::io;
 
 use bytes::Bytes;
 
+pub use self::events::BlockEvents;
 use crate::derives::*;
 use crate::*;
 
@@ -170,6 +172,9 @@ pub enum Request {
     LogFromBase,
     /// Answered by `View`, at this block or a later one, or by `unavailable` after two seconds.
     QueryAfter { query: Query, block: u64 },
+    /// From a listed feed server to a replica. Answered by `Events` for every block numbered above
+    /// `after`. They begin with the replica's newest block if it has none such yet, or no longer all.
+    Events { after: Option<u64> },
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -278,6 +283,7 @@ pub enum Response {
     Challenge(Hash),
     Accepted,
     Fingerprint(Fingerprint),
+    Events(BlockEvents),
 }
 
 impl Response {

@@ -34,7 +34,6 @@ impl Services {
     }
 
     /// Refuses a caller that is not, or no longer, a listed feed server.
-    #[allow(dead_code)]
     pub(super) fn require_feed_server(&self, connection: &Connection) -> Result<(), Refusal> {
         let listed = self.node.config.servers();
         let is_listed = connection.identity.get().is_some_and(|it| listed.has_feed_server(*it));
