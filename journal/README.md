@@ -36,6 +36,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What a relay remembers, and what it merges](relay.md)
 - [Relays that others write](outside-relays.md)
 - [Draining a backlog within two seconds](draining-a-backlog.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The slowest locks in a crash](path-of-a-lock.md)
 - [Showing a credit before a follower executes it](early-credits.md)
 - [Reports that carry time](timed-reports.md)

@@ -75,3 +75,12 @@ A killed leader of either kind was replaced within 0.2 s, and one with a blocked
 - Relays and gateways of 0.2.0 do not connect through followers. One whose own route to the leader is broken now waits until it heals.
 - While two followers still run 0.2.0, a stranger's calls to them can still move the leadership, as they report callers unchecked.
 - A trial includes TCP's slow start, so over long distances a quick follower may fail it. The leader then stays, and the window protects proofs.
+
+## Judging execution by the clock
+
+A leader that took two to three times its followers' time led `worst-day` for all of its 100 s, and served 19 to 27%. Followers' times were multiplied by their threads and then by three, so it had to be 12 to 15 times slower.
+Now it gives way at 1.5 times, by the clock, if it is half busy.
+
+Leading slows a machine by itself, so five equal ones would then take turns. A prototype went back to a factor of three for five minutes, if the last leader had become quicker than its successor. It still handed over every five minutes.
+Instead the successor measures its time against its predecessor's while that one backs off, and is allowed 1.5 times that ratio for its whole term, up to three times.
+In the model, equal machines that leading slows 1.4 to 2.7 times hand over once in 400 s. A later leader that really turns slow is still replaced within 3 s.

@@ -132,3 +132,23 @@ That second condition has since been replaced with [a count of idle processors](
 | Twice more | 0.42, 0.35 | 0.62, 0.49 | 0.07, 0.07 | 2.0, 1.5 |
 
 Alarms are now armed on six threads, with their rows fetched ahead.
+
+## One rule in place of five
+
+With a machine for each replica, the leader often executed on one thread while three of its eight were idle. Three controllers could each take its helpers away: the controls, the tasks' gain, and the count of idle processors.
+That count also took stolen time for a neighbour's. The busiest replica tripped them first, and it was the one that needed help.
+
+Now, while one thread would be over half full, a block gets a thread for each 150 µs of its work, up to one for each core that **other processes** leave. A core is taken as two processors.
+So a machine of eight gives four threads to leader and follower alike, and a machine that others fill by half gives none. `blocks_alone_total` says why a block had none.
+
+| `cascade` on one machine, three pairs | Five rules, `926b6229` | One rule, `cf8f149c` |
+| --- | --- | --- |
+| The product's cores | 17.1; 16.4; 16.5 | 16.1; 16.0; 15.9 |
+| Slowest seizure, ms | 987; 852; 807 | 1,049; 909; 868 |
+| Lock p99, ms | 67; 103; 45 | 172; 142; 115 |
+| A collateral ledger's commit, p99, ms | 13; 51; 9 | 102; 72; 51 |
+
+The locks were slower in all three pairs. A collateral ledger has no helpers, and its commits were slower by as much, so the disk is the likely cause. That is not proven.
+The slowest seizure is about 60 ms later, which may be real: the old rules sometimes lent helpers to the burst of 20,000 breaches. The rule has not been timed on separate machines.
+
+A rule that was dropped on paper gave just enough threads to keep each half full. A leader sheds orders until its thread is about three quarters full, so it would settle on two threads, which gain under a tenth.

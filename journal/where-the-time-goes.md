@@ -1,89 +1,52 @@
-# Where the time goes on one machine
+# Where the time goes
 
-## How we looked
+The main job is a lock that becomes usable margin in `cascade`, at full size. All processes and the load share one virtual machine with 32 threads of an AMD EPYC without IFMA, and one disk.
+The command is `bench/time-drill.sh cascade 10 38`. Stages of locks cover the whole minute, and threads and replicas' stages the 38 s of the crash.
 
-Every replica times each stage of a block (`docs/monitoring.md`), and `bench/stages.py` sets those beside each
-thread's processor time and wake-ups. The figures are from an otherwise idle virtual machine with 32 AMD EPYC
-threads, running all 20 replicas, the relays and the load. The scenario is `cascade` cut to 16 s: orders double
-to 80,000 a second at 2 s, and 20,000 accounts breach at 13 s. Ranges cover three runs, taken alternately.
+## The limit
 
-## The first trace
+| Needed, one after another | Count | Each, ms | In all, ms |
+| --- | --- | --- | --- |
+| Syncs: the home ledger's, then the venue's | 2 | 0.7 | 1.4 |
+| Hops, each with a wake-up: five to a certificate, two through a relay, and four to the trader | 11 | 0.13 | 1.4 |
+| Signatures to make and check, and execution | | | 0.4 |
+| **A lock that never queues** | | | **3.2** |
 
-| | `1d94783` | `10ea4ed` |
-| --- | --- | --- |
-| Orders served | 72 to 85% | 78 to 85% |
-| Lock to credit, p99 | 1.8 to 6.5 s | 0.46 to 0.87 s |
-| Cores in use | 24 to 26 | 26 |
-| Wake-ups a second, a collateral leader's runtime | 3,350 to 3,450 | 1,760 to 1,910 |
+The first two costs were measured earlier on a quiet host of this kind, and the last is an estimate. Blocks must be batched, and the venue's thread is 60% busy, so some queueing cannot be avoided.
 
-Both miss the headline: the venue answered 40,000 to 70,000 orders a second and shed the rest. The second commit
-gives a replica one runtime thread in place of two, reads the venue's indexes ahead, and links with thin LTO.
-Its gain in orders served is inside the noise.
+## Before observers and paced snapshots
 
-Of the 26 cores, checking the venue's signatures took 9.5, the three collateral ledgers 7, the load and its audit
-4.9, and executing the venue's blocks 2.6.
+These are three runs of `926b6229`. The host stole at most 0.1 of a core.
 
-| Stage, at `10ea4ed` | Collateral leader, mean | Venue leader, overloaded, mean |
-| --- | --- | --- |
-| Signature check | 0.7 ms | 14 to 16 ms |
-| Waiting for a block | 1.3 to 1.5 ms | 21 to 24 ms |
-| Replication and sync | 2.7 to 4.9 ms | 39 to 44 ms |
-| Waiting for execution | 0.4 to 0.6 ms | 29 to 34 ms |
-| Execution | 0.2 ms | 8.6 to 9.5 ms |
-| Signing | 1.2 to 1.6 ms | 21 to 36 ms |
+| A lock's stage | Mean of all locks, ms | Mean of the slowest 1%, ms | What it waits for |
+| --- | --- | --- | --- |
+| The trader signs it | 0.6; 0.4; 0.4 | 3; 1; 2 | The load's own threads |
+| Its home block is cut | 4.4; 3.6; 3.9 | 9; 5; 9 | The next block, at 165 a second |
+| That block commits | 4.5; 5.3; 3.6 | 11; 54; 8 | Three disks |
+| Its proof's block is cut | 2.4; 1.9; 1.9 | 7; 4; 6 | Three signatures and a relay |
+| The feed shows the claim | 10.1; 8.9; 7.1 | 46; 62; 25 | Three disks, then earlier blocks on the executing thread |
+| **Median, and p99** | **17.5; 14.7; 14.4** | **67; 103; 45** | |
 
-A signature cost about 30 µs of thread time there, against 11 to 13 µs on an idle core of a similar machine. A later
-machine of this kind turned out to lack AVX-512 IFMA, and its threads may share cores.
+So the typical lock takes about five times the limit, and the p99 14 to 32 times. An order took 14 to 18 ms, and 68 to 131 at p99.
 
-## What was changed for it
+| In the third run | Cores computing | Cores waited for | Median and p99 of its stage, ms |
+| --- | --- | --- | --- |
+| The venue's leader: checking signatures | 1.80 | 0.21 | 4.5; 18 |
+| Its connections and queues | 0.67 | 0.35 | 1.6; 18 until proposed |
+| Its replication and log | 0.58 | 0.28 | 2.3; 13 |
+| Its execution | 0.60 | 0.05 | 0.1; 18 waiting, then 1.6; 9 |
+| Its records and cuts | 0.29 | 0.07 | |
+| A follower: checking signatures | 0.63 | 0.12 | |
+| Its execution | 0.61 | 0.06 | 0.1; 51 waiting, then 1.6; 9 |
+| A collateral leader | 0.52 | 0.22 | 6.4; 9 until proposed, then 2.3; 9 to commit |
 
-- **A block has a price whatever it holds.** At 400 orders a second, with a block for each, the five venue replicas
-  used 2.6 cores, most of it on waking threads. The design's "no batching timer" therefore became a cap on the
-  rate: after a burst of 16, blocks that are not full come 2 ms apart at the venue and 5 ms apart elsewhere. Light
-  load is still cut at once.
-- **Blocks are half the size**, and the pool that checks signatures runs at a lower priority, so that a proof
-  waits behind less.
-- **The log is zero-filled in small writes.** Linux had cached it in large units, and each sync walked a whole one.
-- **Results for resends** moved out of a persistent trie (`resends.md`).
+Stages are rounded up to a histogram's bucket. The product used 17.8 of the 32 processors in the crash, of which 3.3 were in the kernel, with all sending. The load used 5.1. It wrote 483 to 501 MB/s.
 
-## The next limit is the disk
+**Up to the 90%, a lock waits.** Its own work is about a thirtieth of its time. A quarter is the wait for its home block, and the rest is two commits and the blocks ahead of it.
 
-With those changes, and the followers' signature checks taken out as an experiment (`checking-signatures-once.md`),
-a collateral ledger cut 190 to 205 blocks a second in place of 410 to 440. The three together used 5.1 to 6.1 cores
-in place of 6.7 to 7.3, and a lock's wait for its block rose from 1.4 to 4.3 ms.
+**The last ones were last for two reasons.**
 
-The headline was still missed, with a fifth of the processors' time idle. The 20 replicas wrote 425 to 555 MB a
-second to one virtual disk, and the venue's replication took 10 to 41 ms on average. By estimate most of those bytes
-are five copies of the venue's records and snapshots, and not its log. Compressing both is the next thing to try.
-The venue's execution thread was 70 to 77% busy, so it is the limit after that.
+- **The disk.** In the slow runs a collateral ledger's commits took 51 to 102 ms at p99, against 9, although it has little to do. It shares the disk with the venue's snapshots and records.
+- **More work.** Even in the best run, a venue block took 9 ms at p99 and waited 18 to 51 ms to start. Those are the bursts of liquidation, and the cuts.
 
-## A bubble in the pipeline
-
-Execution was idle 40% of the time while orders were being shed. The leader stopped cutting at two unexecuted blocks,
-so after a burst of commits nothing was being replicated, and execution then waited out a whole commit. `73eadf6` allows
-640 KiB there and twelve batches of signature checks in place of six, and takes snapshots half as often.
-
-| Every replica checking | `5fd6ef3` | `73eadf6` |
-| --- | --- | --- |
-| Orders served | 76 to 84% | 91 to 99% (98.96% at best) |
-| Lock to credit, p99 | 0.38 to 0.57 s | 1.3 to 8.1 s |
-| Proofs, p99 | 0.22 to 0.35 s | 0.45 to 0.71 s |
-| A follower's wait for execution, mean | 34 to 53 ms | 67 to 111 ms |
-| Cores in use | 25 to 26 | 26 to 27 |
-
-This is a trade, and both sides miss. More orders get through, but 50 to 90 threads are then waiting to run, and the
-followers, which serve the feeds, fall behind. Lock to credit is far above the proofs' time, probably because a feed
-stays on a follower that lags: the leader slows down for a lagging quorum, but not for one replica. The deeper
-pipeline stays, because the bubble would also cost throughput where processors are not short. [Where to queue](where-to-queue.md)
-and [moving feeds](moving-feeds.md) take it from there.
-
-## Wrong guesses, and what was not tried
-
-- Overflow checks in release builds do not slow the curve arithmetic: 15.0 µs a signature with them and 14.5
-  without, in batches of 96, best of 200. Together with one codegen unit, turning them off did
-  [gain 8%](venue-memory-layout.md).
-- `ring` signs more slowly than `ed25519-zebra` here (33 against 22 µs on a busy machine), so it would not have
-  lightened the load generator.
-- `commonware-cryptography-curve25519` is reported to check a signature in a third of the time, but only with
-  IFMA, and is slower without. It was [timed alone](signature-library.md), and not tried in a replica: it calls itself alpha, and it frames every message in its own way, so each
-  client's signed bytes would change.
+So the order of work is to write less, to pace cuts and liquidation, and then to shorten the waits for blocks.
