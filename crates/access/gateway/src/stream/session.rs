@@ -288,6 +288,7 @@ impl Session {
             }
             Request::Announce(_)
             | Request::Notices { .. }
+            | Request::Events { .. }
             | Request::Export { .. }
             | Request::Revoked { .. }
             | Request::Forward { .. }
@@ -296,6 +297,13 @@ impl Session {
             | Request::Supported
             | Request::Shed { .. }
             | Request::Log { .. }
+            | Request::LogFromBase
+            | Request::QueryAfter { .. }
+            | Request::Servers
+            | Request::Challenge
+            | Request::Identify { .. }
+            | Request::Kept(_)
+            | Request::Fingerprints
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }

@@ -3,6 +3,8 @@
 mod relays;
 mod takings;
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -42,6 +44,8 @@ pub struct Metrics {
     stages: Vec<Histogram>,
     refusals: ByCode,
     pub blocks: Counter,
+    pub block_estimated_seconds: Counter<f64, AtomicU64>,
+    pub block_real_seconds: Counter<f64, AtomicU64>,
     block_threads: Counter,
     blocks_alone: ByCode,
     pub commands: Counter,
@@ -90,6 +94,16 @@ impl Metrics {
                 add,
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
+            ),
+            block_estimated_seconds: metric(
+                add,
+                "block_estimated_seconds",
+                "Time that the blocks which it led were expected to take to execute",
+            ),
+            block_real_seconds: metric(
+                add,
+                "block_real_seconds",
+                "Time that those blocks took. Far less than the estimate means that it sheds too soon",
             ),
             blocks_alone: metric(
                 add,
