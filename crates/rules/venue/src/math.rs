@@ -41,6 +41,14 @@ pub(crate) fn divide(value: Usd, count: usize) -> Usd {
 
 /// A value of this many bits, which is about $560 million, can be scaled by any rate in [`narrow_floor`].
 pub(crate) const NARROW_BITS: u32 = 49;
+/// Enough for a rate of one.
+pub(crate) const RATE_BITS: u32 = 20;
+
+/// Whether `size` at `price` is surely worth no more than [`NARROW_BITS`] can hold.
+#[inline(always)]
+pub(crate) fn is_narrow(size: u64, price: u64) -> bool {
+    (u128::from(size) * u128::from(price)) >> (NARROW_BITS + RATE_BITS - 1) == 0
+}
 
 /// `a` × `b` ÷ a million, for a product that the caller knows to be under 2⁶⁹. A million is 2⁶ × 5⁶.
 #[inline(always)]

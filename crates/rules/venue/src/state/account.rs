@@ -195,6 +195,13 @@ impl Account {
         }
     }
 
+    /// Warms the part of its row that says whether it has orders.
+    #[inline]
+    pub fn warm_quote_counts(&self) {
+        table::prefetch(&self.quotes);
+        table::prefetch(&self.exits);
+    }
+
     #[inline]
     pub fn warm_quote(&self, market: MarketId) {
         self.quotes.warm_in(market);

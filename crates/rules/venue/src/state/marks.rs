@@ -1,6 +1,7 @@
 //! What valuing a position reads of its market, packed so that four markets share a line of memory.
 
 use super::listings::{Listings, MarketState};
+use crate::math::RATE_BITS;
 
 /// A copy that holds for one epoch of the listings. It is no part of the state.
 #[derive(Clone, Default)]
@@ -24,7 +25,7 @@ impl Mark {
         let margins = [market.terms.maintenance_margin, market.terms.initial_margin];
         match margins.map(|rate| u32::try_from(rate.0)) {
             [Ok(maintenance), Ok(initial)]
-                if (maintenance | initial) >> 20 == 0 && !market.pricing.in_doubt() =>
+                if (maintenance | initial) >> RATE_BITS == 0 && !market.pricing.in_doubt() =>
             {
                 Self { price: market.mark().0, maintenance, initial }
             }

@@ -12,8 +12,8 @@ use super::listings::MarketState;
 use super::open_orders::Chain;
 use super::orders::{Order, Purpose};
 use crate::math::{
-    FINE_UNIT, NARROW_BITS, fine_value_floor, magnitude, mul_div_ceil, mul_remainder, narrow_ceil,
-    narrow_floor, share_ceil, value_ceil, value_floor,
+    FINE_UNIT, NARROW_BITS, RATE_BITS, fine_value_floor, is_narrow, magnitude, mul_div_ceil,
+    mul_remainder, narrow_ceil, narrow_floor, share_ceil, value_ceil, value_floor,
 };
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -171,6 +171,32 @@ impl NetPosition {
     /// Adds all that follows its price. Its cost and its funding are left out.
     #[inline(always)]
     pub fn add_to(&self, sum: &mut Exposure, market: &MarketState) {
+        let (held, mark, terms) = (self.size.0.unsigned_abs(), market.mark().0, &market.terms);
+        let [maintenance, initial] =
+            [terms.maintenance_margin, terms.initial_margin].map(|it| it.0.cast_unsigned());
+        if !is_narrow(held, mark)
+            || (maintenance | initial) >> RATE_BITS != 0
+            || market.pricing.in_doubt()
+        {
+            *sum = *sum + self.wide_exposure(market);
+            return;
+        }
+        let notional = narrow_ceil(held, mark);
+        let value = select_unpredictable(
+            self.size.0 < 0,
+            notional.wrapping_neg(),
+            narrow_floor(held, mark),
+        );
+        sum.unrealised += Usd(value.cast_signed().into());
+        sum.notional += Usd(notional.into());
+        sum.maintenance += Usd(narrow_ceil(notional, maintenance).into());
+        sum.initial += Usd(narrow_ceil(notional, initial).into());
+    }
+
+    #[cold]
+    #[inline(never)]
+    pub(super) fn wide_exposure(self, market: &MarketState) -> Exposure {
+        let mut sum = Exposure::default();
         let (notional, value) = (self.notional(market), value_floor(self.size, market.mark()));
         sum.unrealised += value;
         sum.notional += notional;
@@ -180,6 +206,7 @@ impl NetPosition {
             sum.unpriced += notional;
             sum.at_risk += value - self.worse_value(market);
         }
+        sum
     }
 
     #[cold]
@@ -307,10 +334,8 @@ fn narrow_reserve(
     let rate = terms.initial_margin.0.cast_unsigned();
     let fee = terms.taker_fee.max(terms.maker_fee).0.cast_unsigned();
     let (held, buys, sells) = (position.unsigned_abs(), bids.cast_unsigned(), asks.cast_unsigned());
-    let most = u128::from(held.wrapping_add(buys.max(sells))) * u128::from(mark);
-    if (held | buys | sells) >> 62 != 0
-        || (rate | fee) >> 20 != 0
-        || most >> (NARROW_BITS + 19) != 0
+    let most = held.wrapping_add(buys.max(sells));
+    if (held | buys | sells) >> 62 != 0 || (rate | fee) >> RATE_BITS != 0 || !is_narrow(most, mark)
     {
         return None;
     }
@@ -371,7 +396,7 @@ fieldwise!(Add, add);
 fieldwise!(Sub, sub);
 
 #[test]
-fn a_reserve_is_the_same_in_64_bits_on_both_sides_of_each_edge() {
+fn a_stake_needs_the_same_in_64_bits_on_both_sides_of_each_edge() {
     use rand::{RngExt, SeedableRng};
 
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
@@ -385,6 +410,10 @@ fn a_reserve_is_the_same_in_64_bits_on_both_sides_of_each_edge() {
         quote.sizes = [Size(any(56)), Size(any(56))];
         quote.notionals = [Usd(any(52).into()), Usd(any(52).into())];
         assert_eq!(quote.reserved(position, &market), quote.reserved_by_orders(position, &market));
+        market.terms.maintenance_margin = Rate(any(21));
+        let position = Position { size: position, ..Position::default() };
+        assert_eq!(position.exposure(&market), position.net().wide_exposure(&market));
+        let position = position.size;
         narrow +=
             u32::from(narrow_reserve(position.0, (quote.sizes[0].0, 0), (0, 0), &market).is_some());
     }

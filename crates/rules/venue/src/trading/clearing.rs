@@ -15,6 +15,7 @@ use crate::math::{divide, magnitude, mul_div_ceil, share_floor, value_floor};
 use crate::parts::Treasury;
 use crate::state::account::AccountId;
 use crate::state::collections::push_with;
+use crate::state::listings::is_within;
 use crate::state::stake::{Exposure, Stake};
 
 /// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
@@ -66,13 +67,20 @@ impl Matcher<'_> {
         is_reserved: bool,
     ) -> Result<bool, Refusal> {
         let (market, treasury, account) = (self.market, self.treasury, self.account(party.id));
-        let (participant, start) = self.judged(party.id);
-        let before = &participant.stake;
-        let reduces = magnitude(deal.size) <= before.position.net().reducible(side);
+        let place = self.join(party.id);
+        let held = self.sheet.participants[place].stake.position.net();
+        let reduces = magnitude(deal.size) <= held.reducible(side);
         if !reduces && market.status == MarketStatus::ReduceOnly {
             return Err(Refusal::MarketReduceOnly);
         }
-        let mut after = *before;
+        // A rebate is cut to what the taker can pay, and other markets may be spending that.
+        let pays_rebate = party.id == deal.taker.id && deal.maker.fee < Usd::ZERO;
+        // Closing at the mark or better is always allowed, so the account need not be valued.
+        if reduces && !pays_rebate && is_within(side, deal.price, market.mark()) {
+            return Ok(false);
+        }
+        let (participant, start) = self.judged(place);
+        let mut after = participant.stake;
         let funding = after.position.take_funding(market);
         let realised = after.position.trade(side.signed(deal.size), deal.cost(side));
         if is_reserved {
@@ -92,8 +100,7 @@ impl Matcher<'_> {
             return margin.map(|()| is_shared);
         }
 
-        // A rebate is cut to what the taker can pay, and other markets may be spending that.
-        let may_overpay = is_shared && party.id == deal.taker.id && deal.maker.fee < Usd::ZERO;
+        let may_overpay = is_shared && pays_rebate;
         let size = side.signed(deal.size);
         let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
         if loss <= Usd::ZERO {
@@ -124,7 +131,8 @@ impl Matcher<'_> {
         limit: Price,
     ) -> Result<(), Refusal> {
         let (market, treasury, account) = (self.market, self.treasury, self.account(id));
-        let (participant, start) = self.judged(id);
+        let place = self.join(id);
+        let (participant, start) = self.judged(place);
         let Stake { position, mut quote } = participant.stake;
         if !needs_margin(order, limit, &mut quote, position.net(), market)? {
             return Ok(());
@@ -134,10 +142,9 @@ impl Matcher<'_> {
     }
 
     #[inline]
-    fn judged(&mut self, id: AccountId) -> (&Participant, &Start) {
-        let place = self.join(id);
+    fn judged(&mut self, place: usize) -> (&Participant, &Start) {
         let start = self.sheet.participants[place].start.unwrap_or_else(|| {
-            let start = self.start_of(id);
+            let start = self.start_of(&self.sheet.participants[place]);
             push_with(&mut self.sheet.starts, || start);
             self.sheet.starts.len() as u32 - 1
         });
@@ -146,10 +153,13 @@ impl Matcher<'_> {
     }
 
     #[inline(always)]
-    fn start_of(&self, id: AccountId) -> Start {
-        let owner = self.account(id);
+    fn start_of(&self, participant: &Participant) -> Start {
+        let (id, owner) = (participant.id, self.account(participant.id));
         let whole = owner.account.exposure(&self.shared.listings);
-        let here = owner.account.exposure_in(self.market);
+        let here = match participant.has_changed() {
+            true => owner.account.exposure_in(self.market),
+            false => participant.stake.exposure(self.market),
+        };
         let mut start = Start { here, elsewhere: whole - here, share: None };
         let Company::Shared { markets, grants, .. } = self.company else { return start };
         let grant = grants.binary_search_by_key(&id, |it| it.account).ok().map(|it| &grants[it]);
