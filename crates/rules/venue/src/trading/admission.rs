@@ -111,7 +111,7 @@ pub(super) struct Admission<'a, 'b> {
     pub out: &'a mut Admitted,
     pub in_flight: InFlight,
     pub source: Source,
-    /// Of the current command, with the current instruction.
+    /// How many of the current command's are likely to run in this round, from the current one on.
     instructions_left: usize,
     sender: Sender,
     /// The markets in which the current command replaces quotes.
@@ -224,12 +224,14 @@ impl<'a, 'b> Admission<'a, 'b> {
             let Ok(replacing) = self.markets_replaced_by(&instructions[done..]) else { break };
             self.replacing = replacing;
             let mut results = Vec::with_capacity(instructions.len());
-            table::prefetch(results.spare_capacity_mut());
+            // A later round may get through only one instruction.
+            let expected = if self.round.is_first { instructions.len() } else { 0 };
+            table::prefetch(&results.spare_capacity_mut()[..expected]);
             self.sender = self.sender_for(next.signer);
             for (instruction, index) in instructions.iter().zip(0..).skip(done) {
                 self.source = Source { command: next.command, instruction: index };
                 self.out.requests.place = next.place + index;
-                self.instructions_left = instructions.len() - index as usize;
+                self.instructions_left = expected.saturating_sub(index as usize);
                 match self.instruct(next.signer, instruction, instructions, &mut results) {
                     Ok(()) => {}
                     Err(NotNow::Refused(refusal)) => {

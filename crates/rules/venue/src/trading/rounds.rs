@@ -16,6 +16,7 @@ use crate::scopes::Exchange;
 use crate::shards::{ForAccount, Shard};
 use crate::sorting::sort_by_number;
 use crate::state::WARM_BATCH;
+use crate::state::account::AccountId;
 use crate::warm::{SENDER_STAGES, ahead};
 
 /// Finding this many accounts takes about as long as a trip to memory.
@@ -86,18 +87,11 @@ impl Venue {
         commands: &mut [Pending<'a>],
     ) -> (Vec<Queued<'a>>, u32) {
         let (mut queued, mut place) = (Vec::with_capacity(commands.len()), 0);
-        for command in 0..commands.len() {
-            ahead(command, commands.len(), 3, KEYS_AHEAD, |stage, it| match stage {
-                0 => {
-                    table::prefetch_start(commands[it].action);
-                    table::prefetch(commands[it].signer);
-                }
-                1 => self.traders.accounts.warm_key(commands[it].owner()),
-                _ => self.traders.accounts.warm_found(commands[it].owner()),
-            });
-            let (it, command) = (&mut commands[command], command as u32);
+        // No account closes meanwhile, but a transfer that runs at once may open one.
+        let found = context.runner.flat_map(commands, 1, |run| self.find_owners(run));
+        for ((it, found), command) in commands.iter_mut().zip(found).zip(0..) {
             let Pending { signer, action, outcome: None, .. } = *it else { continue };
-            match self.traders.accounts.find(it.owner()) {
+            match found.or_else(|| self.traders.accounts.find(it.owner())) {
                 Some(account) => {
                     queued.push(Queued { account, command, place, signer, action });
                     place += instruction_count(action);
@@ -107,6 +101,22 @@ impl Venue {
         }
         sort_by_number(&mut queued, |it| it.account.0);
         (queued, place)
+    }
+
+    fn find_owners(&self, commands: &[Pending]) -> Vec<Option<AccountId>> {
+        let accounts = &self.traders.accounts;
+        let find = |place: usize| {
+            ahead(place, commands.len(), 3, KEYS_AHEAD, |stage, it| match stage {
+                0 => {
+                    table::prefetch_start(commands[it].action);
+                    table::prefetch(commands[it].signer);
+                }
+                1 => accounts.warm_key(commands[it].owner()),
+                _ => accounts.warm_found(commands[it].owner()),
+            });
+            accounts.find(commands[place].owner())
+        };
+        (0..commands.len()).map(find).collect()
     }
 
     /// Another kind of command waits a round behind a trade. Anyone can name an account in either, and
