@@ -1,6 +1,6 @@
 # Who had gains when a loss arose
 
-A write-down goes by the balances at the moment that it runs, and trading goes on while it waits for a price. That gives two faults.
+A write-down goes by the balances at the moment that it runs. Under version 5, "the present rule" below, trading went on while it waited for a price. That gave two faults.
 
 - While a **mark** is in doubt, [a newcomer](bugs/dead-feed-puts-an-old-deficit-on-a-newcomer.md) can bear an old loss: `a_dead_feed_leaves_no_loss_to_a_newcomer`.
 - While a **collateral price** is in doubt, [a winner](bugs/trade-with-a-second-key-avoids-a-write-down.md) can net its gain against a second key's debt: `a_trade_with_a_second_key_avoids_no_write_down`.
@@ -9,9 +9,9 @@ A write-down goes by the balances at the moment that it runs, and trading goes o
 
 **The second key is a [known limit](../docs/guarantees.md#known-limits).** Six rules pass its test. Under each the same trade still works a moment before the first report, and each takes collateral from an account with no gain left.
 
-**The newcomer's fault can be fixed,** by writing down at once and correcting the shares when the mark returns (option 6). It put nothing on newcomers in 200 histories, where the present rule put 8% of the loss on them.
+**The newcomer's fault is fixed in version 6,** by writing down at once and correcting the shares when the mark returns (option 6). It put nothing on newcomers in 200 histories, where the present rule put 8% of the loss on them.
 A gain made in the minute while a collateral price is suspect still shares that loss, as history C shows.
-It is a prototype, and [needs more](#what-option-6-still-needs) before it can be a rule. The venue's rules have not changed.
+[The rule](#from-the-prototype-to-the-rule) differs a little from its prototype.
 
 ## The first attempt
 
@@ -104,24 +104,36 @@ These costs remain.
 | The first mark to return is wrong, but near enough to be accepted (`b09`) | No write-down was due in that block | The wrong side gives $2,821, and no second correction follows |
 | The mark's return bankrupts W (`b02`, `b03`) | The winner holds the claim to repayment | Cash is the same, but W holds up to $2,821 of that claim |
 
-### How it was checked
+### How the prototype was checked
 
 - The venue's own tests pass unchanged, except the second key's, and one of layout that the record's field breaks.
 - One shard and seven give the same state, with reloads between blocks, through a write-down of 10,500 accounts and its correction (`b11`).
 - The money search passes its 25 tests at their usual sizes. So it does under options 1, 5 and 7, which the histories above break. It ran without the audit's `wrong_write_down`, which knows only the present rule. So it shows that no other bound is passed, and nothing about shares.
 - A new mix (c0c4d47d) has dead marks, families, outages and a follower. 299 of its 300 histories passed, with 817 write-downs and 324 corrections.
-  Seed 74 gets the audit's `bad_price` under the present rule too. By reading, that alarm is false: the audit forgets a price that was halted while it waited for the others.
+  Seed 74 gets the audit's `bad_price` under the present rule too. That alarm [was false](bugs/audit-forgets-a-halted-markets-wait.md).
 
 Nothing ran on real processes or in the simulator.
 
-### What option 6 still needs
+## From the prototype to the rule
 
-1. **A budget.** A correction, and the look for bankrupt accounts before it, visit every kept share in one block. They must span blocks in a pause, as a write-down does.
-2. **A table for the shares.** They are a list in the state's head, so each snapshot part would copy up to eight entries for every winner.
-3. **Two rules.** The claim to repayment must pass from a bankrupt account to whoever went short. A correction must wait for a repayment that is under way, or allow for it. That overlap, and a correction of proceeds that a write-down took, have no test.
-4. **An event** that announces a correction, and a cash reason for its refunds, with the clients, the history and the checker. The prototype reuses `write_down` and `repayment`.
-5. **The audit's side.** Under a named change, it must drop `require_wait_for_marks` and `unseen_loss`, keep its own shares, and check that a correction sums to zero. An audit that resumes needs a query for the shares. The search must drop the 80 s from its bound on an old deficit.
-6. **Conversion.** The shares start empty. A write-down that version 5 has begun must finish by its rule, and needs a test across the activation. The prototype's conversion was never run.
-7. **Deletions.** `MARK_WAIT`, `GainPrices::AtStake`, `unseen_loss` and `gains_remain` go, as does all of the record.
-8. **Docs.** [Write-downs](../docs/margin.md#write-downs) and the known limits must give the correction and the costs above. "Only positive balances" gains an exception: an account in debt can give part of what the returning mark has won it (`b04`).
-9. **An independent test** on real processes, which should start from those costs.
+The rule is in `loss/corrections.rs`. On the same 200 histories it also puts $542 on the wrong account, and nothing on newcomers (`HISTORIES=200`, with `a_dead_feed_moves_little_of_a_loss_and_none_to_a_newcomer`).
+
+| Need | What was built | What else was weighed |
+| --- | --- | --- |
+| A budget | Two passes for each pending write-down, one to limit the net changes and one to move them, in the write-down's pause. The sweep notes its bankrupts, so no pass comes before it | Correcting before the sweep needs no note. But a winner would then pay for a gain that its bankrupt loser never delivers |
+| A table | One row for each account, which is empty unless it has a pending share | A table for each write-down would have to shrink, which no table can |
+| Exact sums | Each part is cut from what is left, so a correction sums to zero | The prototype left its rounding to the fund |
+| A repayment under way | The correction finishes it first | Allowing for it would move claims between accounts that have been paid and those that have not |
+| Proceeds | A share keeps them apart, so all gains still go first | The prototype shared them again with gains, in proportion |
+| The bankrupt's claim to repayment | It stays with the bankrupt, as after any earlier write-down | Passing it on moves no cash, so it would need an event of its own |
+| An event | `Correction`, with the old cash reasons | A new reason would break the account feeds of released clients. The old ones already say which way `written_down` moves |
+| The audit | It keeps its own shares, and saves them. It bounds each account's change from above, and the total from below | A query for the shares. An export lacks proceeds too, so the audit still could not work them out. It counts such a correction as unchecked |
+| A write-down that version 5 has begun | It finishes by the new rule, and is corrected among the accounts that were left | Finishing by the old rule would keep all of that rule, for one block in a ledger's life |
+
+A correction moves the difference between the shares at the old marks and at the new. Moving the difference from what each had given looks simpler.
+But once two write-downs are merged, it would put the first on a newcomer to the second, even if the mark returned unchanged.
+
+The new table moved the totals' tables one place on, and cuts know a table by its place. The conversion now marks those rows dirty.
+
+Each returning mark costs a pause of at least four passes over the sharers, even if little rests on it. A test of 10,500 accounts bounds each block's work, and nothing has timed it at full size.
+It still needs an independent test on real processes, which should start from the costs above.

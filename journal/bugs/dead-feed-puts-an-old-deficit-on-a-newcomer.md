@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](write-down-goes-by-a-dead-mark.md) waits for any mark in doubt that has open interest, and takes no gain that rests on one. Trading goes on meanwhile.
 
-**Fix.** In part. A write-down waits only if more is at stake at the worse values than the loss that the venue tolerates, 1% of the pools.
+**Fix.** From version 6 a write-down waits for no mark, and [is corrected](../gains-when-a-loss-arises.md) when the mark returns.
 
-**What remains.** A larger market still delays it, and a winner whose whole gain rests on a missing mark gives nothing. Undoing the earlier fix would write down losers instead. Of the [fuller fixes](../gains-when-a-loss-arises.md) that were built, one holds: write down at once, and correct the shares when the mark returns. It is still a prototype.
+**What failed on the way.** Version 5 waits only if more than 1% of the pools is at stake. A larger market still delayed it, and a winner whose whole gain rested on a missing mark gave nothing.
 
-**Test.** `a_write_down_waits_for_no_mark_with_little_at_stake`. Expected to fail: `a_dead_feed_leaves_no_loss_to_a_newcomer`.
+**Test.** `a_dead_feed_leaves_no_loss_to_a_newcomer`, and the venue's `corrections`.

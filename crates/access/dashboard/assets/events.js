@@ -50,7 +50,7 @@ export function describe(event, name, expiry, refund) {
         restated: () => `a repair or a repriced seizure made a difference in ${name.asset(asset)}`,
         write_down: () => "this balance's share of the insurance fund's loss",
         transfer: () => "to or from another account of the same parent",
-        repayment: () => "the fund gives back what a write-down took",
+        repayment: () => "what a write-down took is given back",
       }[type];
       return { kind: words(type), detail: detail?.() ?? "", fee: refund(seizure), change: event.change };
     }

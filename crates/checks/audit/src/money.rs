@@ -65,6 +65,14 @@ impl Money {
         self.venue.proceeds()
     }
 
+    pub fn corrections(&self) -> impl BorshSerialize {
+        self.venue.corrections()
+    }
+
+    pub fn read_corrections(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        self.venue.read_corrections(bytes)
+    }
+
     pub fn read_proceeds(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
         self.venue.read_proceeds(bytes)
     }

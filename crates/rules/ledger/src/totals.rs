@@ -26,6 +26,10 @@ impl TotalsByOwner {
         self.counts.reindex()
     }
 
+    pub fn mark_all_dirty(&mut self) {
+        self.counts.table().mark_all_dirty();
+    }
+
     /// For a shell, which is only encoded.
     pub fn drop_index(&mut self) {
         self.counts.drop_index();

@@ -284,9 +284,14 @@ impl<T: Row> Table<T> {
 
     fn track(&mut self) {
         if !std::mem::replace(&mut self.tracking.is_tracked, true) {
-            self.tracking.dirty = Bits::all(self.len);
-            self.grow_bits();
+            self.mark_all_dirty();
         }
+    }
+
+    /// Puts every row in the next changes that are captured.
+    pub fn mark_all_dirty(&mut self) {
+        self.tracking.dirty = Bits::all(self.len);
+        self.grow_bits();
     }
 
     fn owe(&mut self, ticket: &Ticket, owed: Bits, encoder: Option<Encoder<T>>) {

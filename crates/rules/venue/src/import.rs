@@ -94,6 +94,8 @@ impl Venue {
         books.markets.iter_mut().zip(depths).for_each(|(book, it)| book.depth.adopt_levels(it));
         books.markets.iter_mut().zip(holders).for_each(|(book, it)| book.holders = it);
         treasury.repairs.all_totals().zip(totals).for_each(|(empty, it)| *empty = it);
+        // Cuts know a table by its place in the list, and these have moved.
+        treasury.repairs.all_totals().for_each(TotalsByOwner::mark_all_dirty);
         venue
     }
 }

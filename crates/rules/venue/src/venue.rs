@@ -151,6 +151,7 @@ impl Rules for Venue {
         // Accounts are most of a cut, and most of their bytes would be zeros.
         tables[0].shorten();
         tables.extend(self.traders.claims.tables());
+        tables.push(self.treasury.write_downs.corrections.listed());
         // These stay last, since there is one more for each ledger that is added.
         tables.extend(self.treasury.repairs.all_totals().map(|totals| totals.listed()));
         tables
@@ -254,8 +255,7 @@ impl Venue {
         });
         self.run_task(Task::Bankruptcies, |it, budget| {
             it.sweep_bankrupt(context, budget);
-            let prices = it.gain_prices();
-            it.custody().write_down(context, prices, budget);
+            it.share_losses(context, budget);
         });
         self.pause_if_unfinished(context);
         if self.shared.pause.is_none() {

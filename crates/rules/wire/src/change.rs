@@ -42,6 +42,8 @@ changes! {
         StopsProtectPositions,
         /// A fired order gets past any number of its own and its relatives' orders.
         LegsPassRelatives,
+        /// A write-down waits for no mark in doubt, and its shares are corrected when that mark returns.
+        WriteDownsAreCorrected,
     }
 
     V5 {

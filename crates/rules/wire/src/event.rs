@@ -119,6 +119,9 @@ pub enum Event {
     GroupCancelled { account: Key, group: GroupId, change: OrderChange },
     /// Venue: the group now has this protection, counts afresh, and is not frozen.
     GroupProtected { account: Key, group: GroupId, protection: Option<Protection> },
+    /// Venue: earlier write-downs went by the doubted marks of these `markets`, which have returned. So
+    /// `value` moves between those who gave too little and too much. Its `Cash` events follow.
+    Correction { markets: Vec<MarketId>, value: Usd },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -257,7 +260,7 @@ pub enum CashReason {
     },
     /// A positive balance's share of the fund's loss.
     WriteDown,
-    /// The fund gives back what a write-down took.
+    /// The fund, or a correction, gives back what a write-down took.
     Repayment,
     /// The fractions of micro-dollars that funding payments left over, which go to the fund.
     Rounding,
@@ -326,7 +329,7 @@ impl Event {
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
                 false
             }
-            Settlement { .. } | WriteDown { .. } | Repayment { .. } => false,
+            Settlement { .. } | WriteDown { .. } | Repayment { .. } | Correction { .. } => false,
         }
     }
 
@@ -362,7 +365,7 @@ impl Event {
             | Fill { account, .. } => [Some(Topic::Account { account }), None],
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
-            WriteDown { .. } | Repayment { .. } => [None, None],
+            WriteDown { .. } | Repayment { .. } | Correction { .. } => [None, None],
             Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => {
                 [Some(Topic::Prices), None]
             }

@@ -59,6 +59,9 @@ impl Venue {
                 self.block.transferred += change;
                 match reason {
                     CashReason::BadDebt => self.check_bad_debt(account, change, out),
+                    _ if is_trader && self.corrections.is_moving() => {
+                        self.correct(account, -change, out)
+                    }
                     CashReason::WriteDown if is_trader => self.write_down(account, -change, out),
                     CashReason::Repayment if is_trader => self.repay(account, change, out),
                     _ => {}

@@ -8,6 +8,7 @@ mod cash;
 mod causes;
 mod claim_set;
 mod claims;
+mod corrections;
 mod cover;
 mod deferral;
 mod doubts;
@@ -65,6 +66,7 @@ use self::arrivals::Arrivals;
 use self::cash::Asked;
 use self::causes::Past;
 pub use self::causes::SeizureCause;
+use self::corrections::Corrections;
 use self::deferral::Breaches;
 use self::doubts::Doubts;
 use self::falls::Falls;
@@ -159,6 +161,8 @@ pub struct Venue {
     seals: Seals,
     #[borsh(skip)]
     proceeds: Proceeds,
+    #[borsh(skip)]
+    corrections: Corrections,
     #[borsh(skip)]
     old_prices: OldPrices,
     #[borsh(skip)]
@@ -306,6 +310,7 @@ impl Venue {
             stated_overtimes: StatedOvertimes::default(),
             seals: Seals::default(),
             proceeds: Proceeds::founded(),
+            corrections: Corrections::default(),
             old_prices: OldPrices::default(),
             breaches: Breaches::founded(),
             held: HeldSeizures::default(),
@@ -348,6 +353,7 @@ impl Venue {
         if !self.is_v1() {
             self.watch_deficit(out);
         }
+        self.watch_corrections(all, out);
         if self.sweep.pause.is_none() {
             self.end_sweep(out);
         }
@@ -492,11 +498,13 @@ impl Venue {
                 self.declare_doubt(of, doubt)
             }
             Event::Paused { pause } => self.change_pause(pause, out),
-            Event::Bankruptcy { account, ref anchors, .. } => {
+            Event::Bankruptcy { account, ref anchors, shortfall } => {
+                self.note_forgiven(account, shortfall);
                 self.check_bankruptcy(account, anchors, out)
             }
             Event::WriteDown { loss, gains } => self.start_write_down(loss, gains, out),
             Event::Repayment { value, owed } => self.start_repayment(value, owed, out),
+            Event::Correction { ref markets, value } => self.start_correction(markets, value, out),
             Event::LockReturned { account, ref claim, amount, .. } => {
                 self.return_lock(account, claim, amount, out)
             }

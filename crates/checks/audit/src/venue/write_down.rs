@@ -13,7 +13,7 @@ use crate::wide::{ONE, Wide, ZERO, wide};
 
 /// The least time between two write-downs.
 const SPACING: Span = Span::seconds(60);
-/// From version 5, one that is due waits this much longer while much is at stake at marks in doubt.
+/// Under version 5, one that is due waits this much longer while much is at stake at marks in doubt.
 const MARK_WAIT: Span = Span::seconds(80);
 /// A deficit is written down once it is over one part in this many of what the venue holds.
 const THRESHOLD: Wide = Wide(100);
@@ -21,8 +21,8 @@ const THRESHOLD: Wide = Wide(100);
 const LOOK_INTERVAL: Span = Span::seconds(30);
 /// A deficit at this many looks in a row has outlasted `SPACING`.
 const LOOKS_MAX: u32 = 4;
-/// At this many it has also outlasted the waits for an old price and for a mark in doubt, of 80 s each.
-const LOOKS_IN_DOUBT_MAX: u32 = 10;
+/// It takes this many more to outlast a wait of 80 s: for an old price, or under version 5 for a mark in doubt.
+const LOOKS_PER_WAIT: u32 = 3;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct WriteDowns {
@@ -111,6 +111,14 @@ impl Venue {
         self.require_all_repaid(out);
         self.write_downs.taking = Some((wide(loss), wide(gains)));
         self.write_downs.looks_in_deficit = 0;
+        if self.version.has(Change::WriteDownsAreCorrected) {
+            self.note_shares(began, error);
+        }
+    }
+
+    fn waits_for_marks(&self) -> bool {
+        self.version.has(Change::LossesAwaitPrices)
+            && !self.version.has(Change::WriteDownsAreCorrected)
     }
 
     fn require_wait_for_marks(&self, held: Wide, out: &mut Findings) {
@@ -124,8 +132,7 @@ impl Venue {
             wide(it.size).max(ZERO) * range / ONE
         };
         let at_stake: Wide = self.accounts.values().flat_map(Book::positions).map(at_stake).sum();
-        let must_wait =
-            at_stake > held / THRESHOLD + ONE && self.version.has(Change::LossesAwaitPrices);
+        let must_wait = at_stake > held / THRESHOLD + ONE && self.waits_for_marks();
         let due = self.write_downs.last.map(|it| it.after(SPACING)).max(self.write_downs.sound_at);
         require!(
             out,
@@ -135,11 +142,13 @@ impl Venue {
         );
     }
 
-    /// The least and the most that an account may have lost at marks in doubt. From version 5, a
+    /// The least and the most that an account may have lost at marks in doubt. Under version 5, a
     /// write-down takes no more than the gain that is left after that.
     fn unseen_loss(&self, book: &Book) -> (Wide, Wide) {
-        let worse =
-            self.worse_scene(book).filter(|_| self.version.has(Change::WriteDownsTakeOnlyGains));
+        let worse = self.worse_scene(book).filter(|_| {
+            self.version.has(Change::WriteDownsTakeOnlyGains)
+                && !self.version.has(Change::WriteDownsAreCorrected)
+        });
         let Some(mut worse) = worse else { return (ZERO, ZERO) };
         let balance = |scene: &Scene| self.world.under(scene).standing(book).balance();
         let loss = |scene: &Scene| balance(&self.world.scene) - balance(scene);
@@ -154,7 +163,7 @@ impl Venue {
     }
 
     /// From version 5, a repayment reaches every account before another begins, or a write-down.
-    fn require_all_repaid(&mut self, out: &mut Findings) {
+    pub(super) fn require_all_repaid(&mut self, out: &mut Findings) {
         let unpaid = std::mem::take(&mut self.write_downs.unpaid);
         require!(out, unpaid == 0, WrongWriteDown, "the last repayment left out {unpaid} accounts");
     }
@@ -171,6 +180,10 @@ impl Venue {
         let error = book.rounding() + self.proceeds.rounding;
         let due = match self.write_downs.taking {
             Some((loss, gains)) => gain.share(loss, gains).min(gain).max(ZERO),
+            // A correction may have been under way, which can take from a debtor.
+            None if self.sweep.imported && self.version.has(Change::WriteDownsAreCorrected) => {
+                taken
+            }
             None if self.sweep.imported => taken.min(balance),
             None => ZERO,
         };
@@ -183,6 +196,9 @@ impl Venue {
             "{account} gave ${taken} of a balance of ${balance}, and its share is ${due}"
         );
         *self.write_downs.given.entry(account).or_default() += taken;
+        if self.version.has(Change::WriteDownsAreCorrected) {
+            self.corrections.note_given(self.write_downs.last, account, taken);
+        }
     }
 
     pub(super) fn start_repayment(&mut self, value: Usd, owed: Usd, out: &mut Findings) {
@@ -218,6 +234,7 @@ impl Venue {
             "{account} was repaid ${repaid} of ${given}, and its share is ${due}"
         );
         self.write_downs.unpaid = self.write_downs.unpaid.saturating_sub(1);
+        self.corrections.note_repaid(account, repaid, given);
         if given > repaid {
             self.write_downs.given.insert(account, given - repaid);
         }
@@ -240,7 +257,8 @@ impl Venue {
                 && !self.may_have_shortfalls();
             let may_wait =
                 self.doubts.any_is_suspect_or_old() && self.version.has(Change::LossesAwaitPrices);
-            let looks_max = if may_wait { LOOKS_IN_DOUBT_MAX } else { LOOKS_MAX };
+            let waits = u32::from(may_wait) * (1 + u32::from(self.waits_for_marks()));
+            let looks_max = LOOKS_MAX + waits * LOOKS_PER_WAIT;
             let looks = &mut self.write_downs.looks_in_deficit;
             let is_missed = is_due && *looks + 1 >= looks_max;
             *looks = if is_due && !is_missed { *looks + 1 } else { 0 };

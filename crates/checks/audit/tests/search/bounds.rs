@@ -478,6 +478,7 @@ impl Bounds {
                 "retirements"
             }
             Event::WriteDown { .. } => "write-downs",
+            Event::Correction { value, .. } if value.0 > MICRO => "corrections",
             Event::Repayment { .. } => "repayments",
             _ => return,
         };
@@ -611,13 +612,13 @@ impl Bounds {
             .map(|it| (real(it.raised.0) - books.fetch(it.asset, it.paid + it.amount)).max(0.0));
         let is_large = -surplus - uncharged.sum::<f64>() > books.pooled() / 100.0 + rounding;
         let wrote_down = change.has(|it| matches!(it, Event::WriteDown { .. }));
-        // An old price may wait 80 s for another, and a write-down as long again for a mark in doubt.
+        // An old price may wait 80 s for another.
         let may_wait = [change.before, books].iter().any(|books| {
             let positions = books.accounts.values().flat_map(|it| &it.positions);
             let mut doubts = positions.map(|it| books.listings.markets[it.market.index()].doubt);
             doubts.any(|it| matches!(it, Some(Doubt::Suspect { .. } | Doubt::Old)))
         });
-        let wait = Span::seconds(if may_wait { 160 } else { 0 });
+        let wait = Span::seconds(if may_wait { 80 } else { 0 });
         if is_paused || wrote_down || !self.graces.is_empty() || !(has_gains && is_large) {
             self.sound_at = self.now;
         }

@@ -111,7 +111,7 @@ fn nobody_bears_a_loss_that_is_not_real_or_that_a_second_key_took() {
 
 #[test]
 fn a_deficit_beside_dead_marks_stays_within_the_bounds() {
-    search_under(&history::DEAD_MARKS, Setup::USUAL, 24, &["write-downs", "bankruptcies"]);
+    search_under(&history::DEAD_MARKS, Setup::USUAL, 24, &["corrections", "bankruptcies"]);
 }
 
 #[test]

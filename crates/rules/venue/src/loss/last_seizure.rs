@@ -268,7 +268,7 @@ impl AccountRef<'_> {
     }
 
     /// What a position would lose if the reporters are right.
-    pub(super) fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
+    fn reported_loss(&self, NetPosition { market, size }: NetPosition) -> Usd {
         let pricing = &self.shared.listings[market].pricing;
         let loss = |price| value_floor(size, pricing.price) - value_floor(size, price);
         let [low, high] = self.shared.expected_range(pricing);

@@ -2,10 +2,11 @@
 //! `sweep` closes bankrupt accounts, and `liquidation` attends to the rest. Accounts plan each
 //! close (`closing`), and `rounds` takes many to the book together. What is left goes to the `fund`
 //! (`backstop`), and then to opposite holders (`deleveraging`). What the fund cannot bear ends in a
-//! `write_down`.
+//! `write_down`, whose `corrections` follow as marks in doubt return.
 
 pub(crate) mod backstop;
 mod closing;
+mod corrections;
 mod deferral;
 mod deleveraging;
 pub(crate) mod fund;

@@ -16,8 +16,6 @@ pub(crate) struct Proceeds {
     by_account: Sorted<AccountId, Own>,
     /// Whether the write-down that is under way has taken all gains, and so takes proceeds.
     pub(super) are_taken: bool,
-    /// Whether it has left gains that are in doubt, and so takes no proceeds.
-    pub(super) gains_remain: bool,
     /// The owners whose cash this block has changed.
     #[borsh(skip)]
     changed: Vec<AccountId>,
@@ -68,20 +66,18 @@ impl Own {
 }
 
 impl Proceeds {
+    pub(super) fn of(&self, id: AccountId) -> Usd {
+        self.by_account.get(&id).map_or(Usd::ZERO, |it| it.proceeds)
+    }
+
     /// The part of an account's balance that a write-down leaves alone.
     pub(super) fn spared(&self, id: AccountId) -> Usd {
-        self.by_account
-            .get(&id)
-            .map(|it| it.proceeds)
-            .filter(|_| !self.are_taken)
-            .unwrap_or_default()
+        if self.are_taken { Usd::ZERO } else { self.of(id) }
     }
 
     /// Returns whether any were being spared.
     pub(super) fn begin_taking(&mut self) -> bool {
-        !self.by_account.is_empty()
-            && !self.gains_remain
-            && !std::mem::replace(&mut self.are_taken, true)
+        !self.by_account.is_empty() && !std::mem::replace(&mut self.are_taken, true)
     }
 
     pub fn note_cash_change(&mut self, id: AccountId) {

@@ -406,6 +406,7 @@ impl Venue {
             return;
         };
         self.shared.move_anchors(fraction);
+        self.note_bankruptcy(first, solvency);
         let mut closings = self.account(first).closings(
             context,
             &self.treasury.shortfalls,
@@ -422,22 +423,27 @@ impl Venue {
         {
             self.traders.queues.swept.place(id, None);
             budget.spend(1);
-            others.push((id, vec![]));
+            others.push((id, None));
             positions = more;
         }
         others.sort_unstable_by_key(|(id, _)| *id);
         self.traders.each_account(context, &self.shared, &mut others, |owner, context, own| {
             if let Some((_, solvency)) = owner.confirm_bankruptcy() {
-                own[0].1 = owner.read().closings(
-                    context,
-                    &self.treasury.shortfalls,
-                    solvency,
-                    owner.read().losses_borne(solvency),
-                );
+                let (owner, shortfalls) = (owner.read(), &self.treasury.shortfalls);
+                let closings =
+                    owner.closings(context, shortfalls, solvency, owner.losses_borne(solvency));
+                own[0].1 = Some((solvency, closings));
             }
         });
-        closings.extend(others.into_iter().flat_map(|(_, own)| own));
+        for (id, (solvency, own)) in others.into_iter().filter_map(|(id, own)| Some((id, own?))) {
+            self.note_bankruptcy(id, solvency);
+            closings.extend(own);
+        }
         self.sweep.closings = closings;
+    }
+
+    fn note_bankruptcy(&mut self, id: AccountId, solvency: Usd) {
+        self.treasury.write_downs.corrections.note_bankruptcy(&self.shared.listings, id, -solvency);
     }
 }
 

@@ -4,18 +4,17 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Event, Rate, Span, Stamp, Usd};
+use wire::{CashReason, Event, MarketId, Price, Rate, Size, Span, Stamp, Usd};
 
+use super::corrections::Corrections;
 use super::fund::Reckoned;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
-use crate::math::{gap, mul_div_ceil, mul_div_floor, share_floor, value_ceil};
+use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
 use crate::parts::Shared;
-use crate::scopes::{AccountRef, Custody};
+use crate::scopes::Custody;
 use crate::state::account::{AccountId, FUND};
 use crate::state::collections::Sorted;
-use crate::state::listings::MarketState;
-use crate::state::stake::{NetPosition, Position};
 
 /// A loss within this share of the pools is left to the cut on payouts, as it is not worth a pause.
 const TOLERATED: Rate = Rate(10_000);
@@ -23,9 +22,6 @@ const TOLERATED: Rate = Rate(10_000);
 const ROUNDING_ALLOWANCE: Usd = Usd(32);
 /// Write-downs are at least this far apart, so that a slide cannot keep the venue paused.
 const SPACING: Span = Span::seconds(60);
-/// How long one that is due waits for a mark in doubt. A true jump is accepted within that time, and
-/// a longer wait would leave the loss to newcomers.
-const MARK_WAIT: Span = Span::seconds(80);
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WriteDowns {
@@ -36,6 +32,7 @@ pub(crate) struct WriteDowns {
     began: Stamp,
     round: Option<Round>,
     repayment: Option<Repayment>,
+    pub corrections: Corrections,
 }
 
 /// A write-down goes round all accounts twice: to add up their gains, and to take its share.
@@ -72,7 +69,7 @@ impl WriteDowns {
     }
 
     pub fn is_unfinished(&self) -> bool {
-        self.round.is_some()
+        self.round.is_some() || self.corrections.is_unfinished()
     }
 
     pub fn is_repaying(&self) -> bool {
@@ -111,98 +108,79 @@ fn loss_to_write_down(fund: &Reckoned) -> Option<Usd> {
     Some(-fund.value - fund.uncharged).filter(|loss| *loss > tolerated(fund))
 }
 
-/// What a write-down knows of the prices that decide who has gains.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum GainPrices {
-    /// What holders would lose at the worse values of the marks that are suspect or old, and may stay so.
-    AtStake(Usd),
-    /// A price is about to come into force.
-    Awaited,
-}
-
-impl Venue {
-    pub(crate) fn gain_prices(&self) -> GainPrices {
-        let Shared { listings, awaited_prices, old_prices, .. } = &self.shared;
-        let in_doubt =
-            listings.markets.iter().filter(|it| it.pricing.in_doubt() && it.takes_reports());
-        let at_stake = |MarketState { terms, pricing, .. }: &MarketState| {
-            value_ceil(self.books[terms.id].open_interest, gap(pricing.low(), pricing.high()))
-        };
-        if awaited_prices.any() || old_prices.any_waiting(listings) {
-            GainPrices::Awaited
-        } else {
-            GainPrices::AtStake(in_doubt.map(at_stake).sum())
-        }
+impl Shared {
+    /// Whether a price is about to come into force, which may undo a loss.
+    fn awaits_a_price(&self) -> bool {
+        self.awaited_prices.any() || self.old_prices.any_waiting(&self.listings)
     }
 }
 
-impl AccountRef<'_> {
-    /// What it may have lost at the marks in doubt. Each is taken as reported, or else at its worse value.
-    fn unseen_loss(&self) -> Usd {
-        let loss = |position: Position| {
-            let Position { market, size, .. } = position;
-            let listed = &self.shared.listings[market];
-            match listed.pricing.is_reported_in_halt(self.shared.now, &self.shared.terms) {
-                true => self.reported_loss(NetPosition { market, size }),
-                false => position.exposure(listed).at_risk,
-            }
-        };
-        self.account.positions().iter().map(loss).sum()
+impl Venue {
+    /// Starts or continues a correction or a write-down, once the sweep has ended.
+    pub(crate) fn share_losses(&mut self, context: &mut Context, budget: &mut Budget) {
+        if context.closed || self.shared.current_move.is_unfinished {
+            self.custody().reckon();
+        } else if self.treasury.write_downs.round.is_some()
+            || self.custody().correct_write_downs(context, budget)
+        {
+            let Self { shared, traders, books, treasury, allowance, .. } = self;
+            let unsure = || {
+                let markets = shared.listings.markets.iter().filter(|it| it.pricing.in_doubt());
+                let open = markets.filter(|it| books[it.terms.id].open_interest > Size::ZERO);
+                open.map(|it| (it.terms.id, it.mark())).collect()
+            };
+            Custody { shared, traders, treasury, allowance }.write_down(context, unsure, budget);
+        }
     }
 }
 
 impl Custody<'_> {
-    /// Starts or continues a write-down.
-    pub(crate) fn write_down(
+    /// `unsure` lists the marks in doubt that anyone's balance rests on.
+    fn write_down(
         &mut self,
         context: &mut Context,
-        prices: GainPrices,
+        unsure: impl Fn() -> Vec<(MarketId, Price)>,
         budget: &mut Budget,
     ) {
         let fund = &self.reckon();
-        if context.closed || self.shared.current_move.is_unfinished {
-            return;
-        }
-        let awaits_prices = prices == GainPrices::Awaited;
-        let is_due = loss_to_write_down(fund).is_some() && !awaits_prices && self.may_write_down();
+        let is_due = loss_to_write_down(fund).is_some() && self.may_write_down();
+        let write_downs = &mut self.treasury.write_downs;
         if !is_due {
-            let began = &mut self.treasury.write_downs.began;
-            *began = Stamp(self.shared.now.0.saturating_sub(SPACING.0)).max(*began);
-        }
-        let wait = match prices {
-            GainPrices::AtStake(value) if value > tolerated(fund) => MARK_WAIT,
-            _ => Span(0),
-        };
-        if self.shared.pause.is_none()
-            && is_due
-            && self.shared.now.since(self.treasury.write_downs.began.after(wait)) >= SPACING
+            write_downs.began =
+                Stamp(self.shared.now.0.saturating_sub(SPACING.0)).max(write_downs.began);
+        } else if self.shared.pause.is_none() && self.shared.now.since(write_downs.began) >= SPACING
         {
             self.traders.queues.proceeds.are_taken = false;
-            self.traders.queues.proceeds.gains_remain = false;
-            let write_downs = &mut self.treasury.write_downs;
             (write_downs.began, write_downs.round) = (self.shared.now, Some(Round::FIRST));
             write_downs.repayment = None;
+            write_downs.corrections.begin_write_down();
         }
-        let before = self.treasury.write_downs.total;
+        // Only a write-down that version 5 began can be this far without having looked.
+        if write_downs.round.is_some_and(|it| it.loss.is_some()) {
+            write_downs.corrections.look_for_doubts(&unsure);
+        }
+        let before = write_downs.total;
         while let Some(round) = self.treasury.write_downs.round
             && budget.step()
         {
-            self.treasury.write_downs.round =
-                self.continue_write_down(context, fund, round, awaits_prices, budget);
+            let next = self.continue_write_down(context, fund, round, budget);
+            self.treasury.write_downs.round = next;
+            if next.is_some_and(|it| it.loss.is_some()) {
+                self.treasury.write_downs.corrections.look_for_doubts(&unsure);
+            }
             // The fund must have the gains before it is known what proceeds have to give.
-            if round.loss.is_some()
-                && self.treasury.write_downs.round.is_some_and(|it| it.loss.is_none())
-            {
+            if round.loss.is_some() && next.is_some_and(|it| it.loss.is_none()) {
                 break;
             }
         }
         self.balance_with_fund(context, before, CashReason::WriteDown);
     }
 
-    /// A loss may yet be made good by what waits on a link, by held units that the venue keeps, or
+    /// A loss may yet be made good by a price, by what waits on a link, by held units that the venue keeps, or
     /// by the operators' charges.
     fn may_write_down(&self) -> bool {
         self.shared.permits().settle
+            && !self.shared.awaits_a_price()
             && !self.treasury.shortfalls.has_debts()
             && !self.treasury.has_held_units_to_settle(self.shared)
             && self.promised_repayment() == Usd::ZERO
@@ -219,24 +197,22 @@ impl Custody<'_> {
         context: &mut Context,
         fund: &Reckoned,
         mut round: Round,
-        awaits_prices: bool,
         budget: &mut Budget,
     ) -> Option<Round> {
         let end = self.traders.accounts.len().min(round.next.0 + VISITS_PER_STEP as u32);
         for id in (round.next.0..end).map(AccountId) {
-            let spared = self.traders.queues.proceeds.spared(id);
-            let gain = (self.account(id).last_standing().balance - spared).max(Usd::ZERO);
-            match round.loss {
-                None => round.gains += gain,
-                Some(loss) if gain > Usd::ZERO => {
-                    let sure = (gain - self.account(id).unseen_loss()).max(Usd::ZERO);
-                    self.traders.queues.proceeds.gains_remain |= sure < gain;
-                    let part = sure.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
-                    self.change_written_down(context, id, part, CashReason::WriteDown);
-                    budget.spend(1);
-                }
-                Some(_) => {}
-            }
+            let (owner, proceeds) =
+                (self.traders.account(self.shared, id), &self.traders.queues.proceeds);
+            let balance = owner.last_standing().balance;
+            let gain = (balance - proceeds.spared(id)).max(Usd::ZERO);
+            let Some(loss) = round.loss else {
+                round.gains += gain;
+                continue;
+            };
+            let part = gain.min(Usd(mul_div_ceil(gain.0, loss.0, round.gains.0)));
+            self.treasury.write_downs.corrections.note_share(owner, proceeds, balance, part);
+            self.change_written_down(context, id, part, CashReason::WriteDown);
+            budget.spend(usize::from(gain > Usd::ZERO));
         }
         if end < self.traders.accounts.len() {
             return Some(Round { next: AccountId(end), ..round });
@@ -245,7 +221,7 @@ impl Custody<'_> {
             return (round.loss > Some(round.gains)).then(|| self.turn_to_proceeds())?;
         };
         // A deposit may have arrived during the first round, or an outage may have begun a grace.
-        let loss = loss_to_write_down(fund).filter(|_| !awaits_prices && self.may_write_down())?;
+        let loss = loss_to_write_down(fund).filter(|_| self.may_write_down())?;
         if gains == Usd::ZERO {
             return self.turn_to_proceeds();
         }
@@ -256,6 +232,16 @@ impl Custody<'_> {
     /// Starts again, for the part of a loss that gains cannot cover.
     fn turn_to_proceeds(&mut self) -> Option<Round> {
         self.traders.queues.proceeds.begin_taking().then_some(Round::FIRST)
+    }
+
+    /// Continues a repayment that has begun, and returns whether none is left.
+    pub(super) fn finish_repayment(&mut self, context: &mut Context, budget: &mut Budget) -> bool {
+        let has_begun =
+            |it: &Self| matches!(it.treasury.write_downs.repayment, Some(Repayment::Paying { .. }));
+        if has_begun(self) {
+            self.repay(context, budget);
+        }
+        !has_begun(self)
     }
 
     /// Starts or continues a repayment. One that has begun is finished, so that all get the same share.
@@ -277,13 +263,14 @@ impl Custody<'_> {
                 self.treasury.write_downs.repayment = Some(Repayment::Paying { next, value, owed });
                 break;
             }
+            self.treasury.write_downs.corrections.note_repayment(id, value, owed);
             self.change_written_down(context, id, -part, CashReason::Repayment);
             next = AccountId(id.0 + 1);
         }
         self.balance_with_fund(context, before, CashReason::Repayment);
     }
 
-    fn change_written_down(
+    pub(super) fn change_written_down(
         &mut self,
         context: &mut Context,
         id: AccountId,
@@ -297,7 +284,12 @@ impl Custody<'_> {
     }
 
     /// Moves to the fund what accounts have given since the total was `before`, or the reverse.
-    fn balance_with_fund(&mut self, context: &mut Context, before: Usd, reason: CashReason) {
+    pub(super) fn balance_with_fund(
+        &mut self,
+        context: &mut Context,
+        before: Usd,
+        reason: CashReason,
+    ) {
         if self.treasury.write_downs.total != before {
             self.move_cash(context, FUND, self.treasury.write_downs.total - before, reason);
             self.traders.review_touched(context, self.shared);

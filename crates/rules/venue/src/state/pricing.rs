@@ -168,12 +168,6 @@ impl Pricing {
         self.heard.is_some_and(|it| now.since(it) <= span)
     }
 
-    /// Whether its market is halted, and a majority still reports it.
-    pub fn is_reported_in_halt(&self, now: Stamp, terms: &VenueTerms) -> bool {
-        let recent = self.recent_reports(now, terms);
-        self.doubt == Some(Doubt::Halted) && recent.count() > terms.reporters.len() / 2
-    }
-
     /// Makes the price too old until a majority reports again.
     pub fn forget(&mut self) {
         self.reports.clear();

@@ -288,9 +288,7 @@ fn a_write_down_waits_for_no_mark_with_little_at_stake() {
     assert_eq!(is_written_down(&after_a_loss_beside_a_dead_feed("0.2")), [true, false]);
 }
 
-/// A known issue: trading goes on while a write-down waits for a mark.
 #[test]
-#[should_panic = "the newcomer was written down"]
 fn a_dead_feed_leaves_no_loss_to_a_newcomer() {
     let mut desk = after_a_loss_beside_a_dead_feed("100");
     desk.join(&[('N', USD, "10000"), ('M', USD, "10000")]);

@@ -5,6 +5,7 @@ mod accomplices;
 mod amendments;
 mod borne_losses;
 mod caps;
+mod corrections;
 mod crashes;
 mod debts;
 mod deferral;

@@ -10,6 +10,7 @@ use std::io;
 
 use borsh::BorshSerialize;
 use venue_v5::Venue;
+use venue_v5::loss::proceeds::Proceeds;
 use venue_v5::parts::{Queues, Shared, Traders, Treasury};
 use venue_v5::state::account::Account;
 use venue_v5::state::book::Book;
@@ -56,7 +57,7 @@ pub(super) fn venue(old: &Venue) -> Fields {
         old.treasury.shortfalls,
         old.shared.unreported_since_restore,
         old.shared.old_prices,
-        old.traders.queues.proceeds,
+        proceeds(&old.traders.queues.proceeds),
         old.treasury.settlement.sampling,
         old.traders.queues.switches_in_outage,
         None::<u64>, // first_round_ended
@@ -111,6 +112,7 @@ fn treasury(old: &Treasury) -> Fields {
         old.assets,
         old.fund,
         old.write_downs,
+        corrections(),
         old.settlement,
         old.calls,
         old.home_releases,
@@ -119,6 +121,17 @@ fn treasury(old: &Treasury) -> Fields {
         // Version 5 did not count what frozen links kept.
         NO_ROWS,
     ]
+}
+
+/// No write-down is pending. One that is under way finishes by the new rule, and is corrected among
+/// the accounts that it has yet to visit.
+fn corrections() -> Fields {
+    let (pending, last_number, is_noting, correction) = (NO_ROWS, 0_u64, None::<bool>, None::<()>);
+    fields![pending, last_number, is_noting, NO_ROWS, correction]
+}
+
+fn proceeds(old: &Proceeds) -> Fields {
+    fields![old.by_account, old.are_taken]
 }
 
 pub(super) fn account(old: &Account) -> Fields {

@@ -253,3 +253,40 @@ fn void_orders_that_have_left_a_book_do_not_come_back() {
     let mut venues = [reloaded(&venue), venue];
     (0..5).for_each(|_| traffic.block(&mut venues));
 }
+
+#[test]
+fn the_first_cut_after_the_conversion_to_version_6_holds_every_row_that_has_moved() {
+    let (mut traffic, mut venue) = Traffic::new(1, Version::V5);
+    (0..200).for_each(|_| traffic.block(std::slice::from_mut(&mut venue)));
+    let Versioned::V5(old) = &mut venue else { panic!("it runs version 5") };
+    old.treasury.repairs.all_totals().for_each(|it| it.add_paid(key(0), AssetId(0), Amount(1)));
+    let mut hashes = RowHashes::default();
+    for version in [Version::V5, Version::V6] {
+        venue.convert_to(version);
+        let (mut changes, _) = Changes::begin(venue.tables(), Part::NONE);
+        changes.step(venue.tables(), usize::MAX).store(&mut hashes, &mut std::io::sink()).unwrap();
+    }
+    assert_eq!(hashes.digest(Default::default()), stored(&mut venue).1);
+}
+
+#[test]
+fn a_write_down_that_version_5_has_begun_is_finished() {
+    use venue_v5::loss::write_down::Round;
+    use venue_v5::state::account::AccountId;
+
+    let (mut traffic, mut venue) = Traffic::new(1, Version::V5);
+    (0..200).for_each(|_| traffic.block(std::slice::from_mut(&mut venue)));
+    let balances =
+        Vec::from_iter((0..TRADERS).map(|it| traffic.account(&venue, it).margin.balance));
+    let gains: Usd = balances.iter().map(|it| (*it).max(Usd::ZERO)).sum();
+    let Versioned::V5(old) = &mut venue else { panic!("it runs version 5") };
+    let round = Round { next: AccountId(1), gains, loss: Some(Usd(gains.0 / 2)) };
+    (old.treasury.write_downs.round, old.shared.pause) = (Some(round), Some(Pause::WriteDown));
+    old.traders.queues.proceeds.gains_remain = true;
+    venue.convert_to(Version::V6);
+    (traffic.context.version, traffic.context.allowance) = (Version::V6, 200);
+    let mut venues = [reloaded(&venue), venue];
+    traffic.block(&mut venues);
+    let given: Usd = (0..TRADERS).map(|it| traffic.account(&venues[0], it).written_down).sum();
+    assert!(gains > Usd::whole(1) && (given.0 - gains.0 / 2).abs() < 100, "{given} of {gains}");
+}
