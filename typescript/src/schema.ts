@@ -2073,6 +2073,11 @@ export interface components {
             protection?: components["schemas"]["Protection"] | null;
             /** @enum {string} */
             type: "group_protected";
+        } | {
+            markets: components["schemas"]["MarketId"][];
+            /** @enum {string} */
+            type: "correction";
+            value: components["schemas"]["Usd"];
         };
         /** @description `amount` is claimed on liens that expire within `within`. */
         Expiring: {
