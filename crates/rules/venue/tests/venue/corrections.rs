@@ -283,7 +283,8 @@ fn proceeds_are_returned_once_the_mark_shows_gains_to_take() {
     desk.marks.truncate(1);
     desk.pass(minutes(40));
     desk.report_price(FERRO, "0.55");
-    assert_eq!(given(&desk, ['A', 'W', 'B', 'S']), [1_202, 1_000, 0, 0]);
+    desk.finish_work();
+    assert_eq!(given(&desk, ['A', 'W', 'B', 'S']), [1_201, 1_000, 0, 0]);
     return_at(&mut desk, "98");
     assert_eq!(given(&desk, ['A', 'W', 'B', 'S']), [0, 0, 734, 1_468]);
 }
