@@ -144,7 +144,7 @@ impl Matcher<'_> {
     #[inline]
     fn judged(&mut self, place: usize) -> (&Participant, &Start) {
         let start = self.sheet.participants[place].start.unwrap_or_else(|| {
-            let start = self.start_of(&self.sheet.participants[place]);
+            let start = self.start_of(self.sheet.participants[place].id);
             push_with(&mut self.sheet.starts, || start);
             self.sheet.starts.len() as u32 - 1
         });
@@ -153,13 +153,10 @@ impl Matcher<'_> {
     }
 
     #[inline(always)]
-    fn start_of(&self, participant: &Participant) -> Start {
-        let (id, owner) = (participant.id, self.account(participant.id));
+    fn start_of(&self, id: AccountId) -> Start {
+        let owner = self.account(id);
         let whole = owner.account.exposure(&self.shared.listings);
-        let here = match participant.has_changed() {
-            true => owner.account.exposure_in(self.market),
-            false => participant.stake.exposure(self.market),
-        };
+        let here = owner.account.exposure_in(self.market);
         let mut start = Start { here, elsewhere: whole - here, share: None };
         let Company::Shared { markets, grants, .. } = self.company else { return start };
         let grant = grants.binary_search_by_key(&id, |it| it.account).ok().map(|it| &grants[it]);
