@@ -54,6 +54,22 @@ impl Folder for Slowed<dyn Folder> {
         self.0.list()
     }
 
+    fn subfolders(&self) -> io::Result<Vec<String>> {
+        self.0.subfolders()
+    }
+
+    fn remove_subfolder(&self, name: &str) -> io::Result<()> {
+        self.0.remove_subfolder(name)
+    }
+
+    fn link(&self, name: &str, target: &str) -> io::Result<()> {
+        self.0.link(name, target)
+    }
+
+    fn read_link(&self, name: &str) -> io::Result<String> {
+        self.0.read_link(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.0.rename(from, to)
     }

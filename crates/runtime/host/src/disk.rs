@@ -42,6 +42,18 @@ pub trait Folder: Send + Sync + 'static {
 
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// The names of the folders in this one, sorted.
+    fn subfolders(&self) -> io::Result<Vec<String>>;
+
+    /// Removes one of them, with all that it holds.
+    fn remove_subfolder(&self, name: &str) -> io::Result<()>;
+
+    /// Creates a symbolic link, which is listed, renamed and removed as a file is.
+    fn link(&self, name: &str, target: &str) -> io::Result<()>;
+
+    /// The target of a symbolic link.
+    fn read_link(&self, name: &str) -> io::Result<String>;
+
     /// Makes earlier creations, renames and removals durable.
     fn sync(&self) -> io::Result<()>;
 

@@ -34,17 +34,7 @@ pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(),
         if last(&store).is_some() || store.vote().is_some() {
             return Err(StartError::AlreadyFounded(config.folder.clone()));
         }
-        let origin = Some(Position::default());
-        let label = SnapshotLabel {
-            last: origin,
-            layout_since: origin,
-            layout: Layout::of(&config.members),
-        };
-        let header =
-            Header { last: Position::default().stored(), hash: None, meta: encode(&label) };
-        let files = store.clone();
-        let part = host.worker("snapshot", ()).run(move |()| files.write_part(&genesis)).await?;
-        store.install_snapshot(Snapshot::new(header, vec![part])).await?;
+        install_founding_state(host, &store, &config.members, genesis).await?;
         if store.loss().is_some() {
             store.begin_anew().await?;
         }
@@ -53,6 +43,20 @@ pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(),
     let founded = founded.await;
     store.close().await?;
     founded
+}
+
+pub(crate) async fn install_founding_state(
+    host: &Host,
+    store: &Store,
+    founders: &[Member; crate::SEATS],
+    genesis: Vec<u8>,
+) -> Result<(), store::Error> {
+    let origin = Some(Position::default());
+    let label = SnapshotLabel { last: origin, layout_since: origin, layout: Layout::of(founders) };
+    let header = Header { last: Position::default().stored(), hash: None, meta: encode(&label) };
+    let files = store.clone();
+    let part = host.worker("snapshot", ()).run(move |()| files.write_part(&genesis)).await?;
+    store.install_snapshot(Snapshot::new(header, vec![part])).await
 }
 
 /// Lets the replica that runs in `folder` stop waiting for absent peers, and take its floor from

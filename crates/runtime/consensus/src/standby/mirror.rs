@@ -1,4 +1,5 @@
-//! A standby's store: a snapshot that two replicas have signed, and the committed entries after it.
+//! A standby's store: the founding state or a snapshot that two replicas have signed, and the committed
+//! entries after it.
 //!
 //! Entries are synced as they arrive and executed afterwards, so slow execution loses nothing. The
 //! standby writes its own cuts, and one becomes its snapshot once replicas have signed the same hash.
@@ -9,6 +10,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use host::tls::PublicKey;
 use host::{Host, Worker};
 use parking_lot::Mutex;
@@ -20,13 +22,13 @@ use crate::disk::folder;
 use crate::format::{Entry, Record, decode, read_meta};
 use crate::node::endorsements::is_endorsed;
 use crate::raft::Chain;
-use crate::{Cut, Position, SEATS, Saved, Seat, StartError, StateMachine, Tuning};
+use crate::{Cut, Member, Position, SEATS, Saved, Seat, StartError, StateMachine, Tuning};
 
 /// No more is received while this much waits for the disk.
 const UNSYNCED_BYTES_MAX: usize = 32 << 20;
 /// How much of the log goes to the state machine at a time.
 const APPLIED_BYTES_MAX: u64 = 1 << 20;
-/// With this much log after its snapshot, a standby cannot keep up, and a new seed bounds its disk.
+/// With this much log after its snapshot, a standby cannot keep up. See [`WhenBehind`].
 const UNCHECKED_BYTES_MAX: u64 = 1 << 30;
 /// How many signed hashes may wait for execution to reach them.
 const HEADERS_MAX: usize = 4096;
@@ -65,7 +67,19 @@ impl From<io::Error> for Fault {
     }
 }
 
+/// How a copy's disk is bounded while its execution is far behind its log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WhenBehind {
+    /// It is given up for a new seed, so that the backup stays recent.
+    Reseed,
+    /// It takes no more log until execution has caught up, so that every block is executed.
+    Wait,
+}
+
 pub struct Mirror {
+    when_behind: WhenBehind,
+    /// The next entry to be executed, once a state has been loaded.
+    next: watch::Sender<u64>,
     group: String,
     store: Store,
     /// Writes cuts, and the seed that is arriving.
@@ -87,17 +101,31 @@ impl Mirror {
         path: &Path,
         group: String,
         synced: Option<Position>,
+        when_behind: WhenBehind,
     ) -> Result<Self, Fault> {
         let (disk, folder) = (host.disk.clone(), path.to_owned());
         let header = host.compute(move || Header::read(&*disk.folder(&folder)?)).await?;
-        if header.is_some_and(|it| !names_group(&it, &group)) {
+        // Only the state machine can tell whose a founding state is.
+        if header.is_some_and(|it| it.last.index > 0 && !names_group(&it, &group)) {
             return Err(Fault::Fatal(StartError::ForeignFolder(path.to_owned())));
         }
         let on_loss = synced.map_or(OnLoss::Repair, |it| OnLoss::Refuse { reaching: it.stored() });
         let store = folder::open_with(host, path, None, on_loss).await?.store;
         let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
-        let (headers, received, checked) = Default::default();
-        Ok(Self { group, store, parts, unsynced: unsynced.into(), headers, received, checked })
+        let ((headers, received, checked, next), unsynced) = (Default::default(), unsynced.into());
+        Ok(Self { when_behind, next, group, store, parts, unsynced, headers, received, checked })
+    }
+
+    /// Begins a new copy with the state that the group was founded with, in place of a seed.
+    pub async fn found(
+        &self,
+        host: &Host,
+        founders: &[Member; SEATS],
+        genesis: Vec<u8>,
+    ) -> Result<(), Fault> {
+        self.mark(0)?;
+        self.store.purge(Position::default().stored()).await?;
+        Ok(folder::install_founding_state(host, &self.store, founders, genesis).await?)
     }
 
     /// Its last entry, synced or not, unless it has no snapshot yet.
@@ -185,9 +213,23 @@ impl Mirror {
             }
         }
         self.received.send_replace(());
-        match self.unchecked_bytes() > UNCHECKED_BYTES_MAX && self.checked().is_some() {
+        self.keep_within_bound().await.map(|()| is_known)
+    }
+
+    async fn keep_within_bound(&self) -> Result<(), Fault> {
+        let mut excess = self.unchecked_bytes();
+        if self.when_behind == WhenBehind::Wait && self.checked().is_some() {
+            let has_room = |next: &u64| self.store.bytes_from(*next) <= UNCHECKED_BYTES_MAX;
+            drop(self.next.subscribe().wait_for(has_room).await);
+            // No snapshot can be had before the oldest header, however much log leads to that.
+            let oldest = self.headers.lock().front().map_or(0, |it| it.last.index);
+            let [unmatched, unexecuted] =
+                [oldest, *self.next.borrow()].map(|index| self.store.bytes_from(index));
+            excess = excess.min(unmatched).saturating_sub(unexecuted);
+        }
+        match excess > UNCHECKED_BYTES_MAX && self.checked().is_some() {
             true => Err(Fault::Stuck("its execution cannot keep up".into())),
-            false => Ok(is_known),
+            false => Ok(()),
         }
     }
 
@@ -271,6 +313,7 @@ impl Mirror {
     ) -> Result<Infallible, Fault> {
         let mut received = self.received.subscribe();
         loop {
+            self.next.send_replace(next);
             let stored = self.store.read(next..u64::MAX, APPLIED_BYTES_MAX).await?;
             next += stored.len() as u64;
             match stored.is_empty() {
@@ -292,7 +335,8 @@ impl Mirror {
                 }
                 _ = received.changed() => {}
             }
-            let Some(file) = self.take_signed(&mut chain)? else { continue };
+            let Some((file, history)) = self.take_signed(&mut chain)? else { continue };
+            history.await;
             let last = file.last();
             self.store.install_snapshot(file).await?;
             *self.checked.lock() = Some(last.into());
@@ -303,17 +347,20 @@ impl Mirror {
         }
     }
 
-    /// The newest cut whose hash the replicas have signed, under their header.
-    fn take_signed(&self, chain: &mut Chain) -> Result<Option<Snapshot>, Fault> {
+    /// The newest cut whose hash the replicas have signed, under their header, and what it must wait for.
+    fn take_signed(
+        &self,
+        chain: &mut Chain,
+    ) -> Result<Option<(Snapshot, BoxFuture<'static, ()>)>, Fault> {
         let mut headers = self.headers.lock();
         let matched = chain.uncompared.iter().enumerate().find_map(|(place, (own, _))| {
             Some((place, headers.iter().find(|it| it.last == own.last())?.clone()))
         });
         let Some((place, signed)) = matched else { return Ok(None) };
         headers.retain(|it| it.last > signed.last);
-        let (own, _) = chain.uncompared.drain(place..).next().expect("it was just found");
+        let (own, history) = chain.uncompared.drain(place..).next().expect("it was just found");
         match own.header().hash == signed.hash {
-            true => Ok(Some(Snapshot::new(signed, own.parts().to_vec()))),
+            true => Ok(Some((Snapshot::new(signed, own.parts().to_vec()), history))),
             false => Err(Fault::Diverged(signed.last.index)),
         }
     }
@@ -326,7 +373,7 @@ impl Mirror {
     }
 }
 
-/// Whether some key has signed `header` for `group`. A standby keeps only signed snapshots.
+/// Whether some key has signed `header` for `group`.
 fn names_group(header: &Header, group: &str) -> bool {
     header.hash.zip(read_meta(&header.meta).ok()).is_some_and(|(hash, (_, endorsements))| {
         endorsements.iter().any(|it| it.is_for(group, header.last.into(), hash))

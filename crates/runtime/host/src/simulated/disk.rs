@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::machine::Process;
-use super::media::{Directory, Edit, Inode};
+use super::media::{Directory, Edit, Inode, Media};
 use crate::{Disk, File, Folder, FolderLock};
 
 /// See [`Machine::fail_disk_after`](super::Machine::fail_disk_after).
@@ -71,10 +71,13 @@ struct Place {
 
 impl Place {
     fn with<T>(&self, work: impl FnOnce(&mut Directory) -> io::Result<T>) -> io::Result<T> {
+        self.with_media(|media| work(media.folders.entry(self.path.clone()).or_default()))
+    }
+
+    fn with_media<T>(&self, work: impl FnOnce(&mut Media) -> io::Result<T>) -> io::Result<T> {
         self.process.check_alive()?;
         let hardware = &self.process.machine.0;
-        let mut media = if self.in_memory { hardware.memory.lock() } else { hardware.disk.lock() };
-        work(media.folders.entry(self.path.clone()).or_default())
+        work(&mut if self.in_memory { hardware.memory.lock() } else { hardware.disk.lock() })
     }
 
     /// Counts one change, and lets the planned fault strike if it is due.
@@ -142,6 +145,33 @@ impl Folder for Place {
         self.with(|directory| {
             Ok(directory.change().remove(name).map(drop).ok_or(ErrorKind::NotFound)?)
         })
+    }
+
+    fn subfolders(&self) -> io::Result<Vec<String>> {
+        self.with_media(|media| {
+            let inside = media.folders.keys().filter(|path| path.parent() == Some(&self.path));
+            Ok(inside.filter_map(|path| Some(path.file_name()?.to_str()?.to_owned())).collect())
+        })
+    }
+
+    fn remove_subfolder(&self, name: &str) -> io::Result<()> {
+        self.before(Change::Name)?;
+        let removed = self.path.join(name);
+        self.with_media(|media| {
+            media.folders.retain(|path, _| !path.starts_with(&removed));
+            Ok(())
+        })
+    }
+
+    /// A link is a file that holds its target, and that no path leads through.
+    fn link(&self, name: &str, target: &str) -> io::Result<()> {
+        let file = self.create(name)?;
+        file.write_at(0, target.as_bytes())?;
+        file.sync()
+    }
+
+    fn read_link(&self, name: &str) -> io::Result<String> {
+        Ok(String::from_utf8_lossy(&self.read(name)?.ok_or(ErrorKind::NotFound)?).into_owned())
     }
 
     fn sync(&self) -> io::Result<()> {

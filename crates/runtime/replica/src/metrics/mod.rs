@@ -1,5 +1,6 @@
 //! What a replica counts and times. `docs/reference.md` is generated from the help strings.
 
+mod records;
 mod relays;
 mod takings;
 
@@ -11,6 +12,7 @@ use prometheus_client::registry::Registry;
 use strum::{IntoStaticStr, VariantArray};
 use wire::Refusal;
 
+pub use records::Records;
 use relays::Relays;
 pub use takings::{Taken, Takings};
 
@@ -55,10 +57,7 @@ pub struct Metrics {
     pub attestations_missed: Counter,
     pub forged_commands: Counter,
     pub connections_cut: Counter,
-    pub record_failures: Counter,
-    pub history_kept_seconds: Gauge,
-    pub summary_bytes: Gauge,
-    pub summary_bytes_max: Gauge,
+    pub records: Records,
     pub connections: Gauge,
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
@@ -140,18 +139,7 @@ impl Metrics {
                 "connections_cut",
                 "Connections ended for reading too slowly, or to make room",
             ),
-            record_failures: metric(add, "record_failures", "Failures to write records"),
-            history_kept_seconds: metric(
-                add,
-                "history_kept_seconds",
-                "About how long a history may be away and still catch up from this replica",
-            ),
-            summary_bytes: metric(add, "summary_bytes", "Summaries of old records, on disk"),
-            summary_bytes_max: metric(
-                add,
-                "summary_bytes_max",
-                "The most disk that summaries may take",
-            ),
+            records: Records::default().registered(add),
             connections: metric(add, "connections", "Open client connections"),
             feeds: metric(add, "feeds", "Open feeds"),
             waiting_bytes: metric(

@@ -25,7 +25,8 @@ impl Archive {
             let records = changes.borrow_and_update().clone();
             if let Some(records) = records.filter(|it| it.last > it.oldest()) {
                 let through = records.first_excess(self.bytes_max);
-                let is_unseen = seen.is_none_or(|(oldest, _)| oldest != records.oldest());
+                let is_unseen = seen.is_none_or(|(oldest, _)| oldest != records.oldest())
+                    || self.summaries.lock().is_none();
                 if through.is_some() || is_unseen {
                     let through = through.unwrap_or(records.oldest());
                     let (is_kept, stamp) = self.clone().summarise(records.clone(), through).await;
@@ -59,7 +60,7 @@ impl Archive {
             match held {
                 Ok(held) => *self.summaries.lock() = Some(held),
                 Err(error) => {
-                    self.metrics.record_failures.inc();
+                    self.metrics.records.failures.inc();
                     tracing::error!(%error, "cannot keep summaries; a history must ask another replica");
                 }
             }
@@ -77,11 +78,12 @@ impl Archive {
     fn report(&self, records: &Contents, oldest: Option<Stamp>) {
         let size = |held: Held| (held.contents.bytes(), held.bytes_max);
         let (bytes, bytes_max) = self.summaries.lock().clone().map_or((0, 0), size);
+        self.metrics.records.gaps.set(records.gaps().len() as i64);
         let age = oldest.map_or(Span(0), |oldest| self.newest.lock().since(oldest));
         let room =
             self.bytes_max.saturating_add(bytes_max) as f64 / (records.bytes() + bytes) as f64;
-        self.metrics.history_kept_seconds.set((age.0 as f64 / 1e6 * room.max(1.0)) as i64);
-        self.metrics.summary_bytes.set(bytes as i64);
-        self.metrics.summary_bytes_max.set(bytes_max as i64);
+        self.metrics.records.history_kept_seconds.set((age.0 as f64 / 1e6 * room.max(1.0)) as i64);
+        self.metrics.records.summary_bytes.set(bytes as i64);
+        self.metrics.records.summary_bytes_max.set(bytes_max as i64);
     }
 }

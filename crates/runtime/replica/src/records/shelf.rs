@@ -1,7 +1,8 @@
 //! Records in order, in a folder of files. Only the newest file is kept open.
 //!
 //! Nothing here is needed to vote or to recover state. Where blocks are missing or damaged, the
-//! files before them stay, and a reader who reaches them is sent to another replica.
+//! files before them stay, and a reader who reaches them is sent to another observer. An empty file marks
+//! where missing blocks begin, so that gaps are known without reading anything.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,6 +19,10 @@ const SEGMENTS_MIN: u64 = 8;
 /// Syncing little and often keeps the log's own syncs from queueing behind a large one.
 const UNSYNCED_BYTES_MAX: u64 = 512 << 10;
 const START: u64 = MAGIC.len() as u64;
+/// Where records for a gap are written, before they are put in place.
+const DRAFT: &str = "gap.draft";
+/// Ends the names of files that were set aside.
+const SET_ASIDE: &str = ".set-aside";
 
 pub struct Shelf {
     folder: Arc<dyn Folder>,
@@ -35,6 +40,45 @@ pub struct Shelf {
 pub struct Segment {
     pub after: u64,
     pub size: u64,
+}
+
+impl Segment {
+    fn is_gap(&self) -> bool {
+        self.size <= START
+    }
+}
+
+/// The blocks above `after`, up to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Blocks {
+    pub after: u64,
+    pub last: u64,
+}
+
+/// A file of records for a gap, which is synced and not yet in place.
+pub struct Draft {
+    pub blocks: Blocks,
+    size: u64,
+}
+
+impl Draft {
+    /// `records` are made by [`segment::put`]. A folder has one draft at a time.
+    pub fn write(folder: &dyn Folder, blocks: Blocks, records: &[u8]) -> io::Result<Self> {
+        let file = folder.create(DRAFT)?;
+        file.write_at(0, MAGIC)?;
+        let mut size = START;
+        for piece in records.chunks(UNSYNCED_BYTES_MAX as usize) {
+            file.write_at(size, piece)?;
+            file.sync()?;
+            size += piece.len() as u64;
+        }
+        Ok(Self { blocks, size })
+    }
+}
+
+/// How large a file grows on a shelf with this bound.
+pub fn segment_bytes(bytes_max: u64) -> u64 {
+    SEGMENT_BYTES_MAX.min(bytes_max / SEGMENTS_MIN)
 }
 
 impl Shelf {
@@ -75,6 +119,9 @@ impl Shelf {
             file.sync()?;
             let goes_on = number == last && Format::of(&*file) == Some(Format::Current);
             shelf.appending = goes_on.then_some(file);
+            if newest.after < number && number < last {
+                shelf.mark_gap(number)?;
+            }
         }
         shelf.folder.sync()?;
         Ok(shelf)
@@ -98,9 +145,41 @@ impl Shelf {
         Ok(())
     }
 
-    /// Drops everything, durably.
-    pub fn clear(&mut self) -> io::Result<()> {
-        self.drop_before(u64::MAX)
+    /// Renames every file so that it is no longer read, in place of those that were set aside before.
+    pub fn set_aside(&mut self) -> io::Result<()> {
+        let earlier = self.folder.list()?.into_iter().filter(|name| name.ends_with(SET_ASIDE));
+        earlier.filter(|_| !self.segments.is_empty()).try_for_each(|it| self.folder.remove(&it))?;
+        self.appending = None;
+        while let Some(oldest) = self.segments.pop_front() {
+            let name = segment::name(oldest.after);
+            self.folder.rename(&name, &format!("{name}{SET_ASIDE}"))?;
+            self.folder.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Durably puts `draft` in a `gap`, which it must begin in.
+    pub fn insert(&mut self, Draft { blocks, size }: Draft, gap: Blocks) -> io::Result<()> {
+        if blocks.last < gap.last {
+            self.mark_gap(blocks.last)?;
+            self.folder.sync()?;
+        }
+        self.folder.rename(DRAFT, &segment::name(blocks.after))?;
+        self.place(Segment { after: blocks.after, size });
+        self.folder.sync()
+    }
+
+    fn mark_gap(&mut self, after: u64) -> io::Result<()> {
+        self.folder.create(&segment::name(after))?;
+        self.place(Segment { after, size: 0 });
+        Ok(())
+    }
+
+    fn place(&mut self, segment: Segment) {
+        match self.segments.binary_search_by_key(&segment.after, |it| it.after) {
+            Ok(place) => self.segments[place] = segment,
+            Err(place) => self.segments.insert(place, segment),
+        }
     }
 
     /// Adds `records`, made by [`segment::put`], which run from after block `previous` to `last`.
@@ -109,7 +188,7 @@ impl Shelf {
             *self = Self::open(self.folder.clone(), self.bytes_max, previous)?;
         }
         self.require_newest_in_place()?;
-        let size_max = SEGMENT_BYTES_MAX.min(self.bytes_max / SEGMENTS_MIN);
+        let size_max = segment_bytes(self.bytes_max);
         let has_room = self.segments.back().is_some_and(|newest| newest.size < size_max);
         let file = match self.appending.clone().filter(|_| has_room) {
             Some(file) => file,
@@ -189,6 +268,16 @@ pub fn last_in(folder: &dyn Folder) -> io::Result<Option<u64>> {
     Ok(Some(end_by(&*file, file.size()?, u64::MAX)?.map_or(after, |(number, _)| number)))
 }
 
+/// The newest record in `folder` that can be read.
+pub fn newest_record_in(folder: &dyn Folder) -> io::Result<Option<wire::Record>> {
+    let names = folder.list()?.into_iter().filter(|name| segment::parse_name(name).is_some());
+    Ok(names.rev().find_map(|name| {
+        let file = folder.open(&name).ok()?;
+        let size = file.size().ok()?;
+        wire::decode(&segment::read(&*file, START, size, size).ok()?.last()?.bytes).ok()
+    }))
+}
+
 /// The last sound record of a file that is not past block `last`: its number, and where it ends.
 fn end_by(file: &dyn File, size: u64, last: u64) -> io::Result<Option<(u64, u64)>> {
     match segment::read(file, START, size, size) {
@@ -208,7 +297,7 @@ fn are_gone(error: &io::Error) -> bool {
 /// What a shelf held at one moment.
 #[derive(Clone)]
 pub struct Contents {
-    folder: Arc<dyn Folder>,
+    pub(super) folder: Arc<dyn Folder>,
     pub segments: Vec<Segment>,
     pub last: u64,
 }
@@ -234,12 +323,22 @@ impl Contents {
         self.segments.first().map_or(self.last, |segment| segment.after)
     }
 
-    /// The newest record that can be read.
-    pub fn newest(&self) -> Option<wire::Record> {
-        self.segments.iter().rev().find_map(|&Segment { after, size }| {
-            let file = self.folder.open(&segment::name(after)).ok()?;
-            wire::decode(&segment::read(&*file, START, size, size).ok()?.last()?.bytes).ok()
-        })
+    /// The blocks that are marked as missing after the oldest file's start.
+    pub fn gaps(&self) -> Vec<Blocks> {
+        self.runs(true)
+    }
+
+    /// The blocks between those gaps.
+    pub fn held(&self) -> Vec<Blocks> {
+        self.runs(false)
+    }
+
+    fn runs(&self, of_gaps: bool) -> Vec<Blocks> {
+        let runs = Vec::from_iter(self.segments.chunk_by(|a, b| a.is_gap() == b.is_gap()));
+        let ends = runs.iter().skip(1).map(|run| run[0].after).chain([self.last]);
+        let wanted = runs.iter().zip(ends).filter(|(run, _)| run[0].is_gap() == of_gaps);
+        let blocks = wanted.map(|(run, last)| Blocks { after: run[0].after, last });
+        blocks.filter(|it| it.after < it.last).collect()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -278,7 +377,8 @@ impl Contents {
         let segment = &self.segments[following.checked_sub(1).ok_or((self.oldest(), None))?];
         let place = bookmark.place.filter(|(after, _)| *after == segment.after);
         let offset = place.map_or(START, |(_, offset)| offset);
-        let (name, next) = (segment::name(segment.after), self.segments.get(following));
+        let name = segment::name(segment.after);
+        let next = self.segments[following..].iter().find(|it| !it.is_gap());
         let records = (self.folder.open(&name))
             .and_then(|file| segment::read(&*file, offset, segment.size, wanted))
             .map_err(|error| {

@@ -12,13 +12,13 @@ use wire::{Block, BlockInfo, Effects, Event, Record, Stamp, decode, encode};
 
 use super::READ_BYTES;
 use super::segment;
-use super::shelf::{Bookmark, Contents, Shelf, last_in};
+use super::shelf::{Blocks, Bookmark, Contents, Draft, Shelf, last_in};
 
 /// Unless they are given a bound, summaries take one part in this many of the disk that is free or
 /// theirs. That leaves most of it even where five replicas and a history share one.
 const DISK_ONE_IN: u64 = 10;
 
-/// The only writer of one replica's summaries. Its calls block.
+/// The only writer of one observer's summaries. Its calls block.
 pub struct Summaries {
     disk: Arc<dyn Disk>,
     path: PathBuf,
@@ -46,10 +46,30 @@ impl Summaries {
         self.loaded = loaded;
     }
 
-    /// Drops them all, durably.
-    pub fn clear(&mut self) -> io::Result<()> {
+    pub fn set_aside(&mut self) -> io::Result<()> {
         self.shelf = None;
-        Shelf::open(self.disk.folder(&self.path)?, 0, 0)?.clear()
+        Shelf::open(self.disk.folder(&self.path)?, 0, u64::MAX)?.set_aside()
+    }
+
+    /// Durably drops those past block `last`.
+    pub fn cut_back(&mut self, last: u64) -> io::Result<()> {
+        self.shelf = None;
+        self.open_through(self.disk.folder(&self.path)?, last).map(drop)
+    }
+
+    /// Durably puts `stored` summaries of these `blocks` in a `gap`. Returns all that is then held
+    /// before the `records`.
+    pub fn insert(
+        &mut self,
+        (blocks, stored): (Blocks, &[u8]),
+        gap: Blocks,
+        records: &Contents,
+    ) -> io::Result<Held> {
+        let folder = self.disk.folder(&self.path)?;
+        let draft = Draft::write(&*folder, blocks, stored)?;
+        self.shelf = None;
+        Shelf::open(folder, 0, records.oldest())?.insert(draft, gap)?;
+        self.add(records, records.oldest())
     }
 
     /// Opens them, without any past block `last`.
@@ -123,23 +143,25 @@ fn summarise(
     let mut previous = records.oldest();
     while let Some(record) = blocks.next() {
         let summary = summary_of(record, previous);
-        let Record { block, effects, number, .. } = &summary;
         // The last is kept even if it is empty, because it says how far the summaries reach.
-        let is_empty = effects.events.is_empty()
-            && block.proofs.is_empty()
-            && block.handovers.is_empty()
-            && block.commands.is_empty();
-        if !is_empty || blocks.peek().is_none() {
-            previous = *number;
+        if !is_empty(&summary) || blocks.peek().is_none() {
+            previous = summary.number;
             segment::put(&mut stored, previous, &encode(&summary));
         }
     }
     (!stored.is_empty()).then_some((previous, stored))
 }
 
+pub fn is_empty(Record { block, effects, .. }: &Record) -> bool {
+    effects.events.is_empty()
+        && block.proofs.is_empty()
+        && block.handovers.is_empty()
+        && block.commands.is_empty()
+}
+
 /// `record` without its commands but what operators did, the proofs that brought no message, and the events that no
 /// history keeps. It names block `previous` as the one before it.
-fn summary_of(mut record: Record, previous: u64) -> Record {
+pub fn summary_of(mut record: Record, previous: u64) -> Record {
     let Record { block, effects, .. } = &mut record;
     let proofs = std::mem::take(&mut block.proofs);
     for (number, delivery) in (0..).zip(&mut effects.deliveries) {

@@ -27,8 +27,17 @@ pub struct Ancestry {
 }
 
 impl Ancestry {
+    /// The last block that was kept by every restore since `record` was made, if one gave that up.
+    pub fn kept_of(&self, record: &Record) -> Option<u64> {
+        let since = self.restores.iter().filter(|it| it.stamp > record.block.stamp);
+        since.map(|it| it.kept).min().filter(|kept| *kept < record.number)
+    }
+
     /// Whether `record`, which is not past the last block, cannot be of one of those blocks.
     pub fn excludes(&self, Record { number, term, block, .. }: &Record) -> bool {
+        if *number == self.last.number {
+            return (*term, block.stamp) != (self.last.term, self.last.stamp);
+        }
         if !Restore::is_between(*term, self.last.term) {
             return Restore::is_between(self.last.term, *term);
         }

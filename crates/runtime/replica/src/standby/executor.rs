@@ -1,52 +1,65 @@
-//! A replica's executor, with nobody to read its results.
+//! A replica's executor, outside a replica.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use consensus::Status;
 use futures::future::BoxFuture;
 use host::Host;
 use ledger::Rules;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use wire::{BlockInfo, ReplicaId, SecretKey, Version};
+use wire::{BlockInfo, Deployment, LedgerId, ReplicaId, SecretKey, Version};
 
+use crate::Config;
 use crate::execute::{History, Machine, Outputs};
 use crate::metrics::Metrics;
 
-/// Also returns the ledger's name in replication. `status` must have the log's last term.
-pub async fn start<R: Rules>(
-    host: &Host,
-    standby: &super::Config,
-    status: watch::Receiver<Status>,
-    tasks: &mut JoinSet<()>,
-) -> (Machine<R>, String) {
-    // Execution signs nothing. Its identity only labels the verdicts that it stores.
-    let config = crate::Config {
-        deployment: standby.deployment.clone(),
-        ledger: standby.ledger,
+/// A replica's configuration, for a process that holds no seat and no link key.
+pub fn config_for_execution(
+    deployment: Arc<Deployment>,
+    ledger: LedgerId,
+    identity: SecretKey,
+    folder: PathBuf,
+) -> Config {
+    Config {
+        deployment,
+        server_updates: None,
+        ledger,
         replica: ReplicaId(0),
-        identity: SecretKey::from_phrase("standby"),
+        identity,
         link_keys: Arc::new(Vec::new()),
-        folder: standby.folder.clone(),
+        folder,
         options: crate::Options::default(),
-    };
-    let outputs = Outputs {
+    }
+}
+
+/// Outputs that nobody reads.
+pub fn outputs() -> Outputs {
+    Outputs {
         publish: Arc::new(drop),
         head: watch::Sender::new(None),
         replicas: watch::Sender::new(vec![]),
         version: watch::Sender::new(Version::LAST_AUTOMATIC),
         diverged: Arc::default(),
         given_up: Arc::default(),
-        status: Arc::new(OnceLock::from(status)),
+        status: Arc::default(),
         history: Arc::new(NoHistory),
         metrics: Arc::new(Metrics::new()),
-    };
-    let machine = Machine::new(host, &config, outputs);
+    }
+}
+
+pub async fn start<R: Rules>(
+    host: &Host,
+    config: &Config,
+    outputs: Outputs,
+    tasks: &mut JoinSet<()>,
+) -> Machine<R> {
+    let machine = Machine::new(host, config, outputs);
     machine.rechecks().recall().await;
     tasks.spawn(machine.rechecks().keep());
     tasks.spawn(machine.copy_between_blocks());
-    (machine, config.group())
+    machine
 }
 
 /// A backup holds no records.

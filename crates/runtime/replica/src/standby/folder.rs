@@ -3,9 +3,8 @@
 //! Replacing the link is the one step that changes copies, so a crash leaves the old one or the new.
 
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::{fs, os};
 
 use consensus::standby::{CURRENT, LAST_BLOCK};
 use consensus::{FileKind, StartError};
@@ -26,6 +25,7 @@ pub struct Folder {
 struct Files {
     disk: Arc<dyn Disk>,
     path: PathBuf,
+    top: Arc<dyn host::Folder>,
     _lock: FolderLock,
 }
 
@@ -40,7 +40,7 @@ impl Folder {
             }
             match folder.lock() {
                 Err(held) if held.kind() == ErrorKind::WouldBlock => Err(StartError::in_use(own)),
-                lock => Ok(Files { disk, path: own, _lock: lock? }),
+                lock => Ok(Files { disk, path: own, _lock: lock?, top: folder }),
             }
         });
         Ok(Self { path, files: host.worker("standby", files.await?) })
@@ -53,39 +53,39 @@ impl Folder {
     /// The complete copy, if there is one, and the last block that it has noted.
     pub async fn current(&self) -> io::Result<Option<(u64, Option<BlockInfo>)>> {
         let read = |files: &mut Files| {
-            let noted = fs::read(files.path.join(CURRENT).join(LAST_BLOCK)).unwrap_or_default();
-            Ok(files.current()?.map(|number| (number, serde_json::from_slice(&noted).ok())))
+            let Some(number) = files.current()? else { return Ok(None) };
+            let noted = files.copy(number)?.read(LAST_BLOCK).ok().flatten().unwrap_or_default();
+            Ok(Some((number, serde_json::from_slice(&noted).ok())))
         };
         self.files.run(read).await
     }
 
     /// Notes a block that the copy has on disk, so that a restore can tell that it is whole.
     pub async fn note(&self, number: u64, block: BlockInfo) -> io::Result<()> {
-        let (copy, bytes) = (self.copy(number), serde_json::to_vec(&block)?);
-        self.files.run(move |files| files.disk.folder(&copy)?.replace(LAST_BLOCK, &bytes)).await
+        let bytes = serde_json::to_vec(&block)?;
+        self.files.run(move |files| files.copy(number)?.replace(LAST_BLOCK, &bytes)).await
     }
 
     /// Keeps a copy from being swept.
     pub async fn retain(&self, number: u64) -> io::Result<()> {
-        let copy = self.copy(number);
-        self.files.run(move |files| files.retain(&copy)).await
+        self.files.run(move |files| files.retain(number)).await
     }
 
     /// Undoes [`retain`](Self::retain).
     pub async fn release(&self, number: u64) -> io::Result<()> {
-        let mark = self.copy(number).join(RETAINED);
-        self.files
-            .run(move |_| if mark.try_exists()? { fs::remove_file(mark) } else { Ok(()) })
-            .await
+        let release = move |files: &mut Files| match files.holds(number, RETAINED)? {
+            true => files.copy(number)?.remove(RETAINED),
+            false => Ok(()),
+        };
+        self.files.run(release).await
     }
 
     pub async fn count_retained(&self) -> io::Result<usize> {
-        let is_retained = |copy: &fs::DirEntry| {
-            copy.file_name() != CURRENT && copy.path().join(RETAINED).exists()
+        let count = |files: &mut Files| {
+            let is_retained = |number: &u64| files.holds(*number, RETAINED).unwrap_or(false);
+            Ok(files.copies()?.into_iter().filter(is_retained).count())
         };
-        self.files
-            .run(move |files| Ok(fs::read_dir(&files.path)?.flatten().filter(is_retained).count()))
-            .await
+        self.files.run(count).await
     }
 
     pub async fn make_current(&self, number: u64) -> io::Result<()> {
@@ -93,12 +93,12 @@ impl Folder {
             if files.current()? == Some(number) {
                 return Ok(());
             }
-            let folder = files.disk.folder(&files.path)?;
-            drop(folder.remove(NEXT_LINK));
-            os::unix::fs::symlink(name_of(number), files.path.join(NEXT_LINK))?;
-            folder.sync()?;
-            folder.rename(NEXT_LINK, CURRENT)?;
-            folder.sync()
+            let top = &files.top;
+            drop(top.remove(NEXT_LINK));
+            top.link(NEXT_LINK, &name_of(number))?;
+            top.sync()?;
+            top.rename(NEXT_LINK, CURRENT)?;
+            top.sync()
         };
         self.files.run(link).await
     }
@@ -110,37 +110,52 @@ impl Folder {
 }
 
 impl Files {
-    /// A copy that an operator has deleted is as good as none.
-    fn current(&self) -> io::Result<Option<u64>> {
-        match fs::read_link(self.path.join(CURRENT)) {
+    fn copies(&self) -> io::Result<Vec<u64>> {
+        Ok(self.top.subfolders()?.iter().filter_map(|name| number_in(name)).collect())
+    }
+
+    /// Creates its folder if there is none.
+    fn copy(&self, number: u64) -> io::Result<Arc<dyn host::Folder>> {
+        self.disk.folder(&self.path.join(name_of(number)))
+    }
+
+    fn holds(&self, number: u64, name: &str) -> io::Result<bool> {
+        let exists = self.copies()?.contains(&number);
+        Ok(exists && self.copy(number)?.list()?.iter().any(|it| it == name))
+    }
+
+    fn linked(&self) -> io::Result<Option<u64>> {
+        match self.top.read_link(CURRENT) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            target => match number_in(&target?) {
-                Some(number) if self.path.join(name_of(number)).try_exists()? => Ok(Some(number)),
-                _ => Ok(None),
-            },
+            target => Ok(number_in(&target?)),
         }
     }
 
-    fn retain(&self, copy: &Path) -> io::Result<()> {
-        if copy.try_exists()? { self.disk.folder(copy)?.replace(RETAINED, b"") } else { Ok(()) }
+    /// A copy that an operator has deleted is as good as none.
+    fn current(&self) -> io::Result<Option<u64>> {
+        let copies = self.copies()?;
+        Ok(self.linked()?.filter(|number| copies.contains(number)))
+    }
+
+    fn retain(&self, number: u64) -> io::Result<()> {
+        match self.copies()?.contains(&number) {
+            true => self.copy(number)?.replace(RETAINED, b""),
+            false => Ok(()),
+        }
     }
 
     /// Without the link, a copy with a noted block may be the only good one, so it is retained.
     fn sweep(&self) -> io::Result<u64> {
-        let current = self.current()?;
-        let linked = fs::read_link(self.path.join(CURRENT)).ok().and_then(|it| number_in(&it));
-        let mut highest = linked.unwrap_or(0);
-        for entry in fs::read_dir(&self.path)? {
-            let path = entry?.path();
-            let Some(number) = number_in(&path) else { continue };
-            if current.is_none() && path.join(LAST_BLOCK).try_exists()? {
-                self.retain(&path)?;
+        let (current, mut highest) = (self.current()?, self.linked()?.unwrap_or(0));
+        for number in self.copies()? {
+            if current.is_none() && self.holds(number, LAST_BLOCK)? {
+                self.retain(number)?;
             }
-            if current == Some(number) || path.join(RETAINED).try_exists()? {
+            if current == Some(number) || self.holds(number, RETAINED)? {
                 highest = highest.max(number);
             } else {
-                drop(self.disk.remove_witness_folder(&path));
-                fs::remove_dir_all(path)?;
+                drop(self.disk.remove_witness_folder(&self.path.join(name_of(number))));
+                self.top.remove_subfolder(&name_of(number))?;
             }
         }
         Ok(highest + 1)
@@ -151,6 +166,7 @@ fn name_of(number: u64) -> String {
     format!("{COPY_PREFIX}{number}")
 }
 
-fn number_in(path: &Path) -> Option<u64> {
-    path.file_name()?.to_str()?.strip_prefix(COPY_PREFIX)?.parse().ok()
+fn number_in(path: &str) -> Option<u64> {
+    let name = path.trim_end_matches('/').rsplit('/').next()?;
+    name.strip_prefix(COPY_PREFIX)?.parse().ok()
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use consensus::Position;
 use host::Host;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -11,7 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use wire::Stamp;
 
-use super::Copy;
+use super::{Copy, position_of};
 
 pub struct Metrics {
     host: Host,
@@ -32,7 +33,7 @@ impl Metrics {
         Self { host, started, complete, seeds, divergences, damaged, received_bytes, retained }
     }
 
-    pub fn show(&self, complete: &Arc<Copy>) {
+    pub(super) fn show(&self, complete: &Arc<Copy>) {
         *self.complete.lock() = Some(complete.clone());
     }
 
@@ -42,7 +43,15 @@ impl Metrics {
         self.damaged.inc();
     }
 
-    pub fn render(&self) -> String {
+    /// The last entry that the complete copy has synced, and the last after which it was checked.
+    pub fn reach(&self) -> Option<(Position, Position)> {
+        let copy = self.complete.lock().clone()?;
+        let (synced, _) = (*copy.synced.borrow())?;
+        Some((position_of(synced), copy.mirror.checked()?))
+    }
+
+    /// `add` may register more.
+    pub fn render(&self, add: impl FnOnce(&mut Registry)) -> String {
         let copy = self.complete.lock().clone();
         let synced = copy.as_ref().and_then(|it| *it.synced.borrow());
         let (block, time) = synced.map_or((0, self.started), |(block, time)| (block.number, time));
@@ -50,7 +59,9 @@ impl Metrics {
         let checked = copy.as_ref().and_then(|it| it.mirror.checked()).map_or(0, |it| it.index);
         let unchecked = copy.map_or(0, |it| it.mirror.unchecked_bytes());
 
-        let mut registry = Registry::with_prefix("tidewater_standby");
+        let mut all = Registry::with_prefix("tidewater");
+        add(&mut all);
+        let registry = all.sub_registry_with_prefix("standby");
         for (name, help, value) in [
             (
                 "lag_seconds",
@@ -83,7 +94,7 @@ impl Metrics {
             registry.register(name, help, counter.clone());
         }
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
+        prometheus_client::encoding::text::encode(&mut text, &all)
             .expect("writing to memory cannot fail");
         text
     }

@@ -1,4 +1,4 @@
-//! Follows a ledger from another site, without voting.
+//! Follows a ledger without voting. An [observer](crate::observer) is a standby that does more.
 //!
 //! **The promise.** From its first seed on, the folder holds a backup that can be restored, however the
 //! process or the machine stops. The copy is read back regularly, and a damaged one is never shown as
@@ -15,19 +15,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::standby::{Fault, Mirror};
+use consensus::standby::{Fault, Mirror, WhenBehind};
 use consensus::{Position, Status, has_skipped};
 use host::Host;
 use ledger::Rules;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use wire::{BlockInfo, Deployment, LedgerId, LogEntry, Refusal, Stamp};
+use wire::{BlockInfo, Deployment, Key, LedgerId, LogEntry, Refusal, SecretKey, Stamp};
 
 use self::folder::Folder;
-use self::metrics::Metrics;
+pub(crate) use self::executor::{config_for_execution, outputs};
+pub(crate) use self::metrics::Metrics;
 use self::source::Source;
-use crate::execute::Machine;
+use crate::execute::{Machine, Outputs};
 use crate::{Error, monitor};
 
 /// How often the folder notes its last block.
@@ -64,46 +65,77 @@ struct Outgoing {
     block: Option<BlockInfo>,
 }
 
-struct Standby<R> {
+/// Is told why a copy was given up, and the last entry after which its state was checked.
+pub(crate) type OnFault = Box<dyn Fn(&Fault, Option<Position>) + Send + Sync>;
+
+/// What an observer needs of its standby, which then executes every block that it can get.
+pub(crate) struct Observing {
+    pub identity: Key,
+    /// Brings a block at which three replicas had another hash.
+    pub outvoted: mpsc::Receiver<u64>,
+    pub on_fault: OnFault,
+}
+
+pub(crate) struct Standby<R> {
     host: Host,
     group: String,
     folder: Folder,
-    machine: Machine<R>,
+    pub machine: Machine<R>,
     source: Source,
-    metrics: Arc<Metrics>,
+    pub metrics: Arc<Metrics>,
+    observing: Option<Observing>,
 }
 
 /// Runs a standby until it is dropped, which is safe at any time, or cannot go on.
 pub async fn run<R: Rules>(host: Host, config: Config) -> Error {
     let mut tasks = JoinSet::new();
-    match Standby::<R>::start(host, config, &mut tasks).await {
-        Ok(standby) => {
-            let Err(error) = standby.run().await;
-            error
+    let running = async {
+        let Config { deployment, ledger, folder, metrics } = config;
+        // Execution signs nothing. Its identity only labels the verdicts that it stores.
+        let identity = SecretKey::from_phrase("standby");
+        let config = config_for_execution(deployment, ledger, identity, folder);
+        let standby = Standby::<R>::start(&host, &config, outputs(), None, &mut tasks).await?;
+        if let Some(address) = &metrics {
+            let (listener, metrics) = (host.net.listen(address).await?, standby.metrics.clone());
+            let scrape = move || std::future::ready(metrics.render(|_| ()));
+            tasks.spawn(monitor::server::serve(listener, Default::default(), scrape));
         }
-        Err(error) => error,
-    }
+        standby.run().await
+    };
+    let Err(error) = running.await;
+    error
 }
 
 impl<R: Rules> Standby<R> {
-    async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<Self, Error> {
+    pub async fn start(
+        host: &Host,
+        config: &crate::Config,
+        outputs: Outputs,
+        observing: Option<Observing>,
+        tasks: &mut JoinSet<()>,
+    ) -> Result<Self, Error> {
         if config.deployment.is_rehearsal() {
-            return Err(Refusal::invalid("a standby follows a real ledger, not a rehearsal").into());
+            return Err(Refusal::invalid("it follows a real ledger, not a rehearsal").into());
         }
-        let folder = Folder::lock(&host, config.folder.clone()).await?;
+        let folder = Folder::lock(host, config.folder.clone()).await?;
         let metrics = Arc::new(Metrics::new(host.clone()));
-        if let Some(address) = &config.metrics {
-            let (listener, metrics) = (host.net.listen(address).await?, metrics.clone());
-            let scrape = move || std::future::ready(metrics.render());
-            tasks.spawn(monitor::server::serve(listener, Default::default(), scrape));
-        }
         let status = watch::Sender::new(Status::default());
-        let (machine, group) = executor::start(&host, &config, status.subscribe(), tasks).await;
-        let source = Source::new(&host, &config, status, metrics.clone())?;
-        Ok(Self { host, group, folder, machine, source, metrics })
+        outputs.status.get_or_init(|| status.subscribe());
+        let machine = executor::start(host, config, outputs, tasks).await;
+        let mut source = Source::new(host, config, status, metrics.clone())?;
+        if observing.is_some() {
+            source.seed_early::<R>(config);
+        }
+        let (host, group) = (host.clone(), config.group());
+        Ok(Self { host, group, folder, machine, source, metrics, observing })
     }
 
-    async fn run(mut self) -> Result<Infallible, Error> {
+    /// Its client of the ledger.
+    pub fn ledger(&self) -> &client::Ledger {
+        &self.source.ledger
+    }
+
+    pub async fn run(mut self) -> Result<Infallible, Error> {
         let mut outgoing = match self.folder.current().await? {
             Some((number, noted)) => Some(self.resume(number, noted).await?),
             None => None,
@@ -138,12 +170,13 @@ impl<R: Rules> Standby<R> {
         number: u64,
         synced: Option<Position>,
     ) -> Result<Option<Arc<Copy>>, Error> {
-        match Mirror::open(&self.host, &self.folder.copy(number), self.group.clone(), synced).await
-        {
+        let when_behind = self.observing.as_ref().map_or(WhenBehind::Reseed, |_| WhenBehind::Wait);
+        let (path, group) = (self.folder.copy(number), self.group.clone());
+        match Mirror::open(&self.host, &path, group, synced, when_behind).await {
             Ok(mirror) => {
                 Ok(Some(Arc::new(Copy { number, mirror, synced: watch::Sender::new(None) })))
             }
-            Err(fault) => self.give_up(number, fault).map(|()| None),
+            Err(fault) => self.give_up(number, None, fault).map(|()| None),
         }
     }
 
@@ -154,8 +187,8 @@ impl<R: Rules> Standby<R> {
         outgoing: Option<Outgoing>,
         is_current: bool,
     ) -> Result<Outgoing, Error> {
-        let Self { folder, machine, source, metrics, .. } = self;
-        let ledger = source.ledger.clone();
+        let Self { folder, machine, source, metrics, observing, .. } = self;
+        let (ledger, own) = (source.ledger.clone(), observing.as_ref().map(|it| it.identity));
         let tending = async {
             if !is_current {
                 take_over(folder, copy, outgoing).await?;
@@ -165,15 +198,16 @@ impl<R: Rules> Standby<R> {
             tokio::try_join!(
                 keep_noting(folder, copy),
                 keep_verifying(folder, copy, metrics),
-                delete_if_contained(folder, &ledger, outgoing, copy),
+                delete_if_contained(folder, (&ledger, own), outgoing, copy),
             )
         };
         let fault = tokio::select! {
             Err(fault) = tending => fault,
             fault = copy.mirror.execute(machine) => fault,
             fault = source.fill(copy) => fault,
+            Some(block) = async { observing.as_mut()?.outvoted.recv().await } => Fault::Diverged(block),
         };
-        self.give_up(copy.number, fault)?;
+        self.give_up(copy.number, copy.mirror.checked(), fault)?;
         let ended = Outgoing {
             number: copy.number,
             last: copy.mirror.last(),
@@ -184,13 +218,14 @@ impl<R: Rules> Standby<R> {
     }
 
     /// Reports why a copy must be replaced, or fails if the standby cannot go on.
-    fn give_up(&mut self, copy: u64, fault: Fault) -> Result<(), Error> {
+    fn give_up(&mut self, copy: u64, checked: Option<Position>, fault: Fault) -> Result<(), Error> {
+        self.observing.iter().for_each(|it| (it.on_fault)(&fault, checked));
         match fault {
             Fault::Fatal(error) => return Err(error.into()),
             Fault::Diverged(_) => {
                 tracing::error!(%fault, "a new copy will be seeded from another replica");
                 self.metrics.divergences.inc();
-                self.source.move_on();
+                self.source.note_divergence(checked);
             }
             Fault::Damaged(_) => {
                 tracing::error!(copy, %fault, "the copy is damaged, and a new one will be seeded");
@@ -238,10 +273,11 @@ async fn take_over(folder: &Folder, copy: &Copy, outgoing: Option<Outgoing>) -> 
 }
 
 /// Deletes the `outgoing` copy if the ledger is shown to have all of it. That the `new` one has passed
-/// it shows nothing, since the ledger may have gone back and made other blocks.
+/// it shows nothing, since the ledger may have gone back and made other blocks. Nor do its
+/// `own` records, which the old copy made.
 async fn delete_if_contained(
     folder: &Folder,
-    ledger: &client::Ledger,
+    (ledger, own): (&client::Ledger, Option<Key>),
     outgoing: Option<Outgoing>,
     new: &Copy,
 ) -> Result<(), Fault> {
@@ -249,7 +285,7 @@ async fn delete_if_contained(
     // After a restore, a survivor may still have the records of blocks that were given up.
     let term = new.mirror.last().unwrap_or_default().term;
     if let Some(block) = old.block.filter(|it| !has_skipped(it.term, term))
-        && ledger.has_block(block).await == Some(true)
+        && ledger.has_block_without(block, own).await == Some(true)
     {
         folder.release(old.number).await?;
         folder.sweep().await?;

@@ -1,18 +1,21 @@
 //! Reads the log from one follower at a time, and leaves one that is silent, behind or elected.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Client, Overflow};
-use consensus::Status;
 use consensus::standby::Fault;
+use consensus::{Member, Position, Status};
 use host::Host;
+use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
 use wire::{KEYS, Refusal, Span, Stamp};
 
-use super::{Config, Copy, Metrics, position_of};
+use super::{Copy, Metrics, position_of};
+use crate::config::{Config, member};
 
 /// A follower is left once it has been silent for a pace and this long, or is that far behind.
 const QUIET_MIN: Duration = Duration::from_millis(400);
@@ -22,6 +25,19 @@ const QUIET_MAX: Duration = Duration::from_secs(10);
 const STAY_MIN: Duration = Duration::from_secs(2);
 /// The pause after a round of the replicas that brought nothing.
 const ROUND_GAP: Duration = Duration::from_millis(100);
+/// How long replicas that do not answer are waited for, once another has said that it lacks what
+/// comes next. They may have it, and a restart takes less.
+const GONE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What a new copy begins with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Seed {
+    /// The founding state, which is made here.
+    Founding,
+    /// The snapshot that the replicas started from after a restore or an upgrade.
+    Base,
+    Newest,
+}
 
 /// Why one replica was left.
 enum Left {
@@ -41,6 +57,10 @@ pub struct Source {
     /// Shows execution the log's last term.
     status: watch::Sender<Status>,
     metrics: Arc<Metrics>,
+    /// The first that a new copy asks for. It takes the next if no replica has that.
+    first_seed: Seed,
+    /// The founders and their state.
+    founding: Option<([Member; KEYS], Vec<u8>)>,
 }
 
 impl Source {
@@ -59,36 +79,71 @@ impl Source {
             fruitless: 0,
             status,
             metrics,
+            first_seed: Seed::Newest,
+            founding: None,
         })
     }
 
-    pub fn move_on(&mut self) {
+    /// Has each new copy begin as early as the replicas' logs allow.
+    pub fn seed_early<R: Rules>(&mut self, config: &Config) {
+        let founders = &config.deployment.ledgers[config.ledger.index()].replicas;
+        // A file that lists a successor no longer gives the founding state.
+        let state = config.founding_state::<R>().ok();
+        let state = state.filter(|_| founders.iter().all(|it| it.generation == 0));
+        self.founding = state.map(|it| (std::array::from_fn(|seat| member(&founders[seat])), it));
+        self.first_seed = if self.founding.is_some() { Seed::Founding } else { Seed::Base };
+    }
+
+    /// Leaves the replica whose log led to a wrong state. If none was ever `checked` after the
+    /// founding state, that may have been the cause, so it is not used again.
+    pub fn note_divergence(&mut self, checked: Option<Position>) {
+        if self.first_seed == Seed::Founding && checked.is_some_and(|it| it.index == 0) {
+            self.first_seed = Seed::Base;
+        }
+        self.move_on();
+    }
+
+    fn move_on(&mut self) {
         self.seat = (self.seat + 1) % KEYS;
         self.ledger.survey_seats();
     }
 
     /// Feeds `copy`, through any outage, until no replica can take it further.
     pub async fn fill(&mut self, copy: &Copy) -> Fault {
-        let mut is_gone = false;
+        let (mut seed, mut lacking, mut gone_since) = (self.first_seed, BTreeSet::new(), None);
         self.fruitless = 0;
         self.show_term(copy);
         loop {
             self.fruitless += 1;
-            let (left, seat) = (self.read(copy).await, self.seat);
+            let (left, seat) = (self.read(copy, seed).await, self.seat);
             self.move_on();
-            is_gone = matches!(left, Left::Gone) || is_gone && self.fruitless > 0;
+            if self.fruitless == 0 {
+                (lacking, gone_since) = Default::default();
+            }
+            if matches!(left, Left::Gone) {
+                lacking.insert(seat);
+                gone_since.get_or_insert_with(Instant::now);
+            }
+            // A leader does not say.
+            let is_gone = lacking.len() >= KEYS - 1
+                || !lacking.is_empty() && gone_since.is_some_and(|it| it.elapsed() > GONE_PATIENCE);
+            let is_gone = is_gone && self.fruitless >= KEYS;
             let cause = match left {
                 Left::Fault(fault) => return fault,
                 Left::Gone => "its log does not continue this copy's".to_owned(),
                 Left::Other(cause) => cause,
             };
             // An outage is logged ever more rarely.
-            if self.fruitless == 0 || (self.fruitless / KEYS).is_power_of_two() {
+            let is_choosing = seed != Seed::Newest && copy.mirror.last().is_none();
+            if self.fruitless == 0 || (self.fruitless / KEYS).is_power_of_two() && !is_choosing {
                 tracing::warn!(seat, cause, "cannot read from a replica");
             }
             if copy.mirror.has_partial_seed() {
                 return Fault::Stuck("the snapshot was cut short".into());
-            } else if is_gone && self.fruitless >= KEYS {
+            } else if is_gone && is_choosing {
+                seed = if seed == Seed::Founding { Seed::Base } else { Seed::Newest };
+                (lacking, self.fruitless) = Default::default();
+            } else if is_gone {
                 return Fault::Stuck("no replica's log continues this copy's".into());
             } else if self.fruitless > 0 && self.fruitless.is_multiple_of(KEYS) {
                 sleep(ROUND_GAP).await;
@@ -96,7 +151,7 @@ impl Source {
         }
     }
 
-    async fn read(&mut self, copy: &Copy) -> Left {
+    async fn read(&mut self, copy: &Copy, seed: Seed) -> Left {
         let rounds = (self.fruitless / KEYS).min(8);
         let patience = self.pace + (QUIET_MIN * (1 << rounds)).min(QUIET_MAX);
         // A greeting takes several round trips.
@@ -106,7 +161,13 @@ impl Source {
             Err(_) => return Left::Other("it does not answer, or its peers do not".into()),
         };
         let after = copy.mirror.resume_after().map(|it| (it.term, it.index));
-        let mut shipments = connection.subscribe(0, &Request::Log { after }, Overflow::Wait);
+        let request = match (after, seed) {
+            (None, Seed::Founding) => Request::Log { after: Some((0, 0)) },
+            (None, Seed::Base) => Request::LogFromBase,
+            _ => Request::Log { after },
+        };
+        let mut shipments = connection.subscribe(0, &request, Overflow::Wait);
+        let lacks_base = |is_refused: bool| is_refused && request == Request::LogFromBase;
         // A seed's first shipment is large too.
         let (began, mut quiet) =
             (Instant::now(), if after.is_none() { QUIET_MAX } else { patience });
@@ -115,12 +176,26 @@ impl Source {
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
                 Ok(Some((_, Response::Log { shipment, newest }))) => (shipment, newest),
                 Ok(Some((_, Response::Refused(Refusal::RecordsGone { .. })))) => return Left::Gone,
+                // Release 0.4.0 keeps no base.
+                Ok(Some((_, Response::Refused(refusal))))
+                    if lacks_base(matches!(refusal, Refusal::Malformed { .. })) =>
+                {
+                    return Left::Gone;
+                }
                 Ok(Some((_, Response::Refused(refusal)))) => {
                     return Left::Other(refusal.to_string());
                 }
                 Ok(_) => return Left::Other("it hung up".into()),
                 Err(_) => return Left::Other("it is silent".into()),
             };
+            // Loading that state drops all records, so it waits until the log is known to follow it.
+            if let Some((founders, state)) = &self.founding
+                && is_seeding
+                && seed == Seed::Founding
+                && let Err(fault) = copy.mirror.found(&self.host, founders, state.clone()).await
+            {
+                return Left::Fault(fault);
+            }
             // A backlog comes in large shipments, and a seed cannot go on from another replica.
             quiet = self.pace + if is_seeding || newest.is_none() { QUIET_MAX } else { QUIET_MIN };
             self.metrics.received_bytes.inc_by(shipment.len() as u64);
@@ -135,6 +210,7 @@ impl Source {
             {
                 Ok(true) => {}
                 Ok(false) => self.ledger.survey_seats(),
+                Err(Fault::Refused(_)) if lacks_base(is_seeding) => return Left::Gone,
                 Err(Fault::Refused(cause)) => return Left::Other(cause.into()),
                 Err(fault) => return Left::Fault(fault),
             }

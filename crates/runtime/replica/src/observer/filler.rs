@@ -1,0 +1,110 @@
+//! Fetches the blocks that an observer did not execute, from the others and from replicas of 0.4.0.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Endpoint, Error, Ledger, Summary};
+use tokio::time::{Instant, sleep, timeout};
+use wire::{Record, Refusal};
+
+use super::Observer;
+use crate::records::{Archive, Gap};
+use crate::serve::Server;
+
+const LOOKING_GAP: Duration = Duration::from_millis(250);
+/// The pause after a search that left the same gaps doubles up to this. Some can never be filled.
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+/// A source that gives no record for this long is left.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// Records go to the thread that packs them in batches of this size.
+const BATCH_BYTES: usize = 256 << 10;
+
+struct Filler {
+    observer: Arc<Observer>,
+    archive: Arc<Archive>,
+    ledger: Ledger,
+}
+
+pub async fn run(observer: Arc<Observer>, archive: Arc<Archive>, ledger: Ledger) {
+    let filler = Filler { observer, archive, ledger };
+    let (mut left, mut pause, mut due) = (vec![], LOOKING_GAP, Instant::now());
+    loop {
+        sleep(LOOKING_GAP).await;
+        let gaps = filler.archive.gaps();
+        let is_news = gaps.iter().any(|it| !left.contains(it));
+        if gaps.is_empty() || !is_news && Instant::now() < due {
+            continue;
+        }
+        filler.search().await;
+        pause = if is_news { LOOKING_GAP } else { PAUSE_MAX.min(2 * pause) };
+        (left, due) = (gaps, Instant::now() + pause);
+    }
+}
+
+impl Filler {
+    /// Takes all that any source has, as whole records before any as summaries.
+    async fn search(&self) {
+        let own = Some(self.observer.config.identity.public());
+        let mut sources = self.ledger.observers().await;
+        sources.retain(|it| it.identity != own);
+        sources.extend(self.ledger.endpoints());
+        for are_summaries in [false, true] {
+            for source in std::mem::take(&mut sources) {
+                let gaps = self.archive.gaps().into_iter();
+                let mut answers = true;
+                for gap in gaps.filter(|it| it.is_of_summaries == are_summaries) {
+                    answers = answers && self.fill(gap, &source).await.is_some();
+                }
+                sources.extend(answers.then_some(source));
+            }
+        }
+    }
+
+    /// Takes all that `source` has of `gap`. Gives `None` if it fails, or is of another history.
+    async fn fill(&self, gap: Gap, source: &Endpoint) -> Option<()> {
+        let mut after = gap.blocks.after;
+        while after < gap.blocks.last {
+            after = self.fill_one_file(gap, after, source).await?;
+        }
+        Some(())
+    }
+
+    /// Returns the block to go on after.
+    async fn fill_one_file(&self, gap: Gap, after: u64, source: &Endpoint) -> Option<u64> {
+        self.observer.require_sound().ok()?;
+        let restore = self.observer.head.borrow().as_ref()?.restores.last().copied();
+        let mut reader = self.ledger.records_at(source.clone(), after, gap.is_of_summaries, restore);
+        let mut filling = self.archive.filling(gap);
+        let (mut batch, mut bytes) = (Vec::<Record>::new(), 0);
+        let resumes_after = loop {
+            let (record, length) = match timeout(SILENCE_MAX, reader.next()).await {
+                Ok(Ok(Summary::Record(record, encoded))) => (*record, encoded.len()),
+                Ok(Err(Error::Refused(Refusal::RecordsGone { oldest }))) if oldest > after => {
+                    break Some(oldest);
+                }
+                _ => break None,
+            };
+            let is_last = record.number >= gap.blocks.last;
+            bytes += length;
+            batch.push(record);
+            if is_last || bytes >= BATCH_BYTES {
+                bytes = 0;
+                filling = self.archive.extend(filling, after, std::mem::take(&mut batch)).await;
+            }
+            if is_last || filling.is_full() {
+                break Some(reader.position());
+            }
+        };
+        let filling = self.archive.extend(filling, after, batch).await;
+        match self.archive.clone().store(filling).await {
+            Ok(Some(last)) => tracing::info!(after, last, source.address, "fetched missing blocks"),
+            Ok(None) => {}
+            Err(error) => {
+                self.observer.metrics.records.failures.inc();
+                tracing::warn!(%error, "cannot store the missing blocks");
+                return None;
+            }
+        }
+        resumes_after
+    }
+}
