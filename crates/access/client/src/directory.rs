@@ -16,6 +16,7 @@ use wire::{check_replicas, mandated_holders};
 use crate::Endpoint;
 use crate::finder::Dialer;
 use crate::roster::{Holder, Roster, named_by_three};
+use crate::servers::ServerList;
 
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 /// How many replicas of a linked ledger must agree on where its others are. One may be a liar.
@@ -44,12 +45,21 @@ pub(crate) struct Directory {
     deployment: Arc<Deployment>,
     /// By ledger.
     rosters: Vec<watch::Sender<Roster>>,
+    servers: Vec<ServerList>,
 }
 
 impl Directory {
     pub fn new(deployment: Arc<Deployment>) -> Self {
         let listed = deployment.ledgers.iter().map(|it| Roster::new(it.replicas.clone()));
-        Self { rosters: listed.map(watch::Sender::new).collect(), deployment }
+        // A rehearsal has the real ledger's name, and must not be shown its records.
+        let in_file = |id| Some(deployment.servers_of(id)).filter(|_| !deployment.is_rehearsal());
+        let servers = deployment.ledger_ids().map(|id| in_file(id).unwrap_or_default());
+        let servers = servers.map(ServerList::new).collect();
+        Self { rosters: listed.map(watch::Sender::new).collect(), servers, deployment }
+    }
+
+    pub fn server_list(&self, ledger: LedgerId) -> &ServerList {
+        &self.servers[ledger.index()]
     }
 
     pub fn deployment(&self) -> &Deployment {

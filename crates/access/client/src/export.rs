@@ -1,5 +1,5 @@
-//! A ledger's whole state after one block: page by page as three of its replicas give it, or in its
-//! own encoding from one.
+//! A ledger's whole state after one block: page by page as three of its observers and replicas give it,
+//! or in its own encoding from one. Observers are asked first, since copying a state slows a replica.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,14 +10,16 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use wire::stream::{Request, Response};
-use wire::{BlockInfo, QUORUM, Refusal, Role, Span, Stamp};
+use wire::{BlockInfo, QUORUM, Query, Refusal, Role, Span, Stamp};
 
 use crate::{Connection, Endpoint, Error, Ledger, Overflow, Result, Subscription};
 
-/// Every replica must hear of the request before it executes the block.
+/// Every server must hear of the request before it executes the block.
 const NOTICE: Span = Span::seconds(1);
 /// How long to wait to hear which replicas are followers.
 const STATUS_TIME_MAX: Duration = Duration::from_millis(500);
+/// How long the preferred servers have to give a turn, before all are asked.
+const PREFERRED_WAIT_MAX: Duration = Duration::from_secs(1);
 const PAGE_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// How long a reader waits in line at a replica, which is longer than any other can keep a turn.
@@ -29,7 +31,7 @@ pub const STAMP_PASSED: &str = "this replica has passed that stamp";
 /// Why an export is refused if it gets no turn.
 pub const BUSY: &str = "this replica is already exporting its state";
 
-/// An export that three replicas are sending.
+/// An export that three servers are sending.
 pub struct Export {
     ledger: Ledger,
     /// The block that it is the state after.
@@ -41,7 +43,7 @@ pub struct Export {
 
 type Page = (BlockInfo, Bytes);
 
-/// How many replicas have given a turn, and how many still may.
+/// How many servers have given a turn, and how many still may.
 struct Tally {
     waiting: usize,
     reserved: usize,
@@ -64,18 +66,45 @@ impl Ledger {
         self.start_export(self.now().await?, |from| Request::Export { from }).await
     }
 
-    /// Starts an export at the first block of the latest restore that three replicas executed.
+    /// Starts an export at the first block of the latest restore that three servers executed.
     pub async fn restored_export(&self) -> Result<Export> {
         self.start_export(Stamp(0), |_| Request::RestoredExport).await
     }
 
-    /// Reserves turns, and once three replicas have given one, asks them all for the same block.
+    /// Asks the observers and as few replicas as will do, and if those fail, everyone.
     async fn start_export(&self, now: Stamp, request: fn(Stamp) -> Request) -> Result<Export> {
-        let (endpoints, began) = (self.endpoints(), Instant::now());
+        let (began, observers) = (Instant::now(), self.observers().await);
+        let request = move || request(now.after(began.elapsed().into()).after(NOTICE));
+        if !observers.is_empty() {
+            let replicas = self.followers_first().await;
+            let preferred = observers.iter().cloned().chain(replicas).take(QUORUM).collect();
+            if let Ok(export) = self.export_from(preferred, PREFERRED_WAIT_MAX, request).await {
+                return Ok(export);
+            }
+        }
+        self.export_from([observers, self.endpoints()].concat(), TURN_WAIT_MAX, request).await
+    }
+
+    async fn followers_first(&self) -> impl Iterator<Item = Endpoint> + use<> {
+        let mut replicas = self.current_statuses(STATUS_TIME_MAX).await;
+        replicas.sort_by_key(|(_, status)| {
+            let role = status.as_ref().ok().map(|it| it.role);
+            (role != Some(Role::Follower), role != Some(Role::Leader))
+        });
+        replicas.into_iter().map(|(endpoint, _)| endpoint)
+    }
+
+    /// Reserves turns, and once three servers have given one, asks them all for the same block.
+    async fn export_from(
+        &self,
+        endpoints: Vec<Endpoint>,
+        wait_max: Duration,
+        request: impl Fn() -> Request,
+    ) -> Result<Export> {
         let tally = &watch::Sender::new(Tally { waiting: endpoints.len(), reserved: 0 });
         let request = &async move {
             _ = tally.subscribe().wait_for(Tally::is_decided).await;
-            request(now.after(began.elapsed().into()).after(NOTICE))
+            request()
         }
         .shared();
         let start = |endpoint| async move {
@@ -83,7 +112,7 @@ impl Ledger {
             let is_reserved = match &opened {
                 Ok(connection) => tokio::select! {
                     biased;
-                    is_reserved = reserve(connection) => is_reserved,
+                    is_reserved = reserve(connection, wait_max) => is_reserved,
                     _ = request.clone() => false,
                 },
                 Err(_) => false,
@@ -97,22 +126,18 @@ impl Ledger {
     }
 
     /// The encoded state, with all that was acknowledged before this call. It rests on the word of
-    /// one replica, which is a follower if any will give it. A gateway serves none.
+    /// one server, which is an observer or else a follower if any will give it. A gateway serves none.
     pub async fn state(&self) -> Result<Vec<u8>> {
         // This comes first, since it finds replicas that have moved, however long that takes.
         let (present, mut cause) = (self.overview().await?.at, String::new());
-        let mut replicas = self.current_statuses(STATUS_TIME_MAX).await;
-        replicas.sort_by_key(|(_, status)| {
-            let role = status.as_ref().ok().map(|it| it.role);
-            (role != Some(Role::Follower), role != Some(Role::Leader))
-        });
-        let mut tries = VecDeque::from_iter(replicas.into_iter().map(|(it, _)| (it, false)));
+        let servers = self.observers().await.into_iter().chain(self.followers_first().await);
+        let mut tries = VecDeque::from_iter(servers.map(|it| (it, false)));
         while let Some((endpoint, waits)) = tries.pop_front() {
             match self.state_from(&endpoint, present, waits).await {
                 Ok(state) => return Ok(state),
                 Err(failure) => cause = failure,
             }
-            // It waits in line only if no replica has a turn free.
+            // It waits in line only if no server has a turn free.
             if !waits && cause == Refusal::unavailable(BUSY).to_string() {
                 tries.push_back((endpoint, true));
             }
@@ -129,8 +154,11 @@ impl Ledger {
     ) -> Result<Vec<u8>, String> {
         let connection = self.open_for_export(endpoint).await?;
         if waits {
-            reserve(&connection).await;
+            reserve(&connection, TURN_WAIT_MAX).await;
         }
+        // An observer is always a little behind. Any answer will do, since the state names its block.
+        let query = Request::QueryAfter { query: Query::Ledger, block: present.number };
+        _ = timeout(PAGE_TIME_MAX, connection.call(&query)).await;
         let state = timeout(PAGE_TIME_MAX, read_state(&connection, present)).await;
         state.map_err(|_| "it was too slow")?
     }
@@ -154,10 +182,10 @@ impl Export {
 }
 
 /// Waits for a turn, and says whether `connection` has one for its next export.
-async fn reserve(connection: &Connection) -> bool {
+async fn reserve(connection: &Connection, wait_max: Duration) -> bool {
     let mut call = connection.subscribe(0, &Request::Export { from: RESERVING }, Overflow::Wait);
     let reserved = Response::Refused(Refusal::unavailable(STAMP_PASSED));
-    matches!(timeout(TURN_WAIT_MAX, call.next()).await, Ok(Some((_, it))) if it == reserved)
+    matches!(timeout(wait_max, call.next()).await, Ok(Some((_, it))) if it == reserved)
 }
 
 async fn read_state(connection: &Connection, present: BlockInfo) -> Result<Vec<u8>, String> {
@@ -182,7 +210,7 @@ async fn read(mut source: Subscription) -> Result<(Page, Subscription), String> 
     }
 }
 
-/// The first page that three replicas give alike, and those three.
+/// The first page that three servers give alike, and those three.
 async fn agree(
     ledger: &Ledger,
     reads: impl Iterator<Item = impl Future<Output = Result<(Page, Subscription), String>>>,

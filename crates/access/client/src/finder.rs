@@ -161,6 +161,10 @@ impl Finder {
         self.known.roster()
     }
 
+    pub fn server_list(&self) -> &crate::servers::ServerList {
+        self.known.directory.server_list(self.known.dialer.ledger)
+    }
+
     /// Surveys until the roster is as `wanted`.
     pub async fn survey_until(&self, wanted: impl Fn(&Roster) -> bool) {
         let mut roster = self.roster().subscribe();

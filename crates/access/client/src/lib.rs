@@ -49,6 +49,7 @@ mod replica_evidence;
 mod replicas;
 mod resumable;
 mod roster;
+mod servers;
 mod stages;
 mod sub_accounts;
 mod survey;

@@ -1,53 +1,59 @@
-//! Every committed block of a ledger, in order, from whichever replica will serve it.
+//! Every committed block of a ledger, in order, from whichever observer will serve it.
 //!
-//! Each record names the block before it, so a reader either gets them all or is told it cannot.
-//! The leader is asked only when no follower will do, and a follower that lags is left.
+//! Each record names the block before it, so a reader either gets them all or is told it cannot. An
+//! observer that lags is left. A ledger that lists none is read from its replicas, and from its leader
+//! only when no follower will do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::time::{Instant, timeout};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
-use wire::{BlockInfo, Event, KEYS, Record, Refusal, ReplicaStatus, Restore, Stamp, decode};
+use wire::{BlockInfo, Event, KEYS, Key, Record, Refusal, ReplicaStatus, Restore, Role, Span, Stamp, decode};
 
 use crate::backoff::Backoff;
-use crate::lateness::{Moves, earlier_follower};
 use crate::redial::Access;
-use crate::{Connection, Error, Ledger, Overflow, Result, Subscription};
+use crate::{Connection, Endpoint, Error, Ledger, Overflow, Result, Subscription};
 
-/// A leader cuts a block every `pace`, so a replica this quiet is behind, paused or cut off.
+/// A leader cuts a block every `pace`, so a server this quiet is behind, paused or cut off.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 /// The wait doubles up to this each time, so that a slow path still makes progress.
 const QUIET_MAX: Duration = Duration::from_secs(8);
-/// How long a replica that does not answer is waited for, once most of the others lack the next
+/// How long a server that does not answer is waited for, once at least half of them lack the next
 /// record. It may have it, and a restart takes less. Meanwhile the others go on dropping records.
 const GONE_PATIENCE: Duration = Duration::from_secs(10);
 /// How long the search for one block's record may take.
 const SEARCH_PATIENCE: Duration = GONE_PATIENCE.saturating_mul(3);
+/// How often observers are compared, and how far one may be behind another twice running.
+const COMPARISON_GAP: Duration = Duration::from_millis(250);
+const LAG_MAX: Span = Span::millis(100);
 
 /// A reader of one ledger's records, on a connection of its own.
 pub struct Records {
     ledger: Ledger,
     after: u64,
     source: Source,
+    choice: Choice,
+    /// The observers that it reads in turn. With none, it reads the replicas or the gateway.
+    observers: Option<Vec<Endpoint>>,
     subscription: Option<Subscription>,
     /// What that subscription has sent so far of a large record.
     parts: Vec<u8>,
-    /// Ends with the seat of a follower that is ahead of the one being read.
-    rival: Option<AbortOnDropHandle<(usize, Moves)>>,
-    moves: Moves,
-    /// Counts the replicas tried; the one being read is this, modulo their number.
+    /// Ends with the place of an observer that is ahead of the one being read.
+    rival: Option<AbortOnDropHandle<usize>>,
+    /// Counts the servers tried; the one being read is this, modulo their number.
     turn: usize,
-    /// Replicas tried since the last record.
+    /// Servers tried since the last record.
     fruitless: u32,
     /// Whether the replica being read was tried after all the others had failed.
     is_last_resort: bool,
     /// The term of the last record.
     term: u64,
-    /// Each replica that has been tried since the last record, with the oldest that it has if it
+    /// Each server that has been tried since the last record, with the oldest that it has if it
     /// said that it no longer has the next one.
     tried: BTreeMap<usize, Option<u64>>,
     /// When the first of them said so.
@@ -61,6 +67,13 @@ enum Source {
     Summaries { restored: Option<Stamp> },
 }
 
+/// Which servers a reader may use.
+enum Choice {
+    Any,
+    Without(Key),
+    Only(Endpoint),
+}
+
 /// A reader of what a history needs. It goes further back than [`Records`], and notices a restore.
 pub struct Summaries(Records);
 
@@ -72,13 +85,25 @@ pub enum Summary {
     Restored(Vec<Restore>),
 }
 
+/// It then gives only whole records.
+impl From<Records> for Summaries {
+    fn from(records: Records) -> Self {
+        Self(records)
+    }
+}
+
 impl Summaries {
+    /// Reads from this observer or replica alone.
+    pub fn only_from(self, server: Endpoint) -> Self {
+        Self(Records { choice: Choice::Only(server), ..self.0 })
+    }
+
     /// Waits and fails as [`Records::next`] does.
     pub async fn next(&mut self) -> Result<Summary> {
         self.0.step().await
     }
 
-    /// Goes on from `oldest`, which `records_gone` named, at the replica that has the most.
+    /// Goes on from `oldest`, which `records_gone` named, at the server that has the most.
     pub fn skip_to(&mut self, oldest: u64) {
         self.0.after = self.0.after.max(oldest);
     }
@@ -107,8 +132,13 @@ impl Ledger {
     }
 
     /// Whether this very block is part of the ledger, which must have gone past it or into a later term.
-    /// `None` if no replica answers, or their records no longer tell.
+    /// `None` if no observer answers, or their records no longer tell.
     pub async fn has_block(&self, block: BlockInfo) -> Option<bool> {
+        self.has_block_without(block, None).await
+    }
+
+    /// The same, without asking the observer that has this identity.
+    pub async fn has_block_without(&self, block: BlockInfo, observer: Option<Key>) -> Option<bool> {
         let search = async {
             let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
             if statuses
@@ -119,7 +149,9 @@ impl Ledger {
             }
             let mut restore = None;
             loop {
-                match self.summaries(block.number.checked_sub(1)?, restore).next().await.ok()? {
+                let mut reader = self.summaries(block.number.checked_sub(1)?, restore);
+                reader.0.choice = observer.map_or(Choice::Any, Choice::Without);
+                match reader.next().await.ok()? {
                     Summary::Restored(all) => restore = all.last().copied(),
                     // A block with nothing for a history leaves no summary.
                     Summary::Record(it, _) if it.term == Record::SUMMARY_TERM => {
@@ -139,7 +171,7 @@ impl Ledger {
     }
 
     fn reader(&self, after: u64, source: Source) -> Records {
-        let turn = self.redialer().dialer().host.random.range(0..KEYS as u64) as usize;
+        let turn = self.redialer().dialer().host.random.range(0..1 << 16) as usize;
         let (subscription, fruitless, is_last_resort, term, tried, backoff) = Default::default();
         let ledger = self.clone();
         Records {
@@ -149,7 +181,8 @@ impl Ledger {
             subscription,
             parts: vec![],
             rival: None,
-            moves: Moves::NONE,
+            choice: Choice::Any,
+            observers: None,
             turn,
             fruitless,
             is_last_resort,
@@ -162,8 +195,9 @@ impl Ledger {
 }
 
 impl Records {
-    /// Waits through any outage. Fails with `records_gone` once every replica has pruned the next
-    /// record, or most have and the rest stay silent. Fails with `invalid` if a restore has undone the last one that it gave. Cancel-safe.
+    /// Waits through any outage. Fails with `records_gone` once every observer lacks the next record, or
+    /// half do and the rest stay silent. Fails with `invalid` if a restore has undone the last one that
+    /// it gave. Cancel-safe.
     pub async fn next(&mut self) -> Result<Record> {
         Ok(self.next_with_bytes().await?.0)
     }
@@ -178,19 +212,22 @@ impl Records {
 
     async fn step(&mut self) -> Result<Summary> {
         loop {
+            if self.subscription.is_none() {
+                self.find_observers().await;
+            }
             if let Some(Ok(earlier)) = self
                 .rival
                 .take_if(|it| it.is_finished() && self.parts.is_empty())
                 .and_then(|it| it.now_or_never())
             {
                 self.hang_up();
-                (self.turn, self.moves) = earlier;
+                self.turn = earlier;
             }
             if !self.is_last_resort && self.is_at_leader() {
                 self.hang_up();
                 self.turn += 1;
             }
-            let rounds = self.fruitless / KEYS as u32;
+            let rounds = self.fruitless / self.servers() as u32;
             let quiet = QUIET_MIN.saturating_mul(1 << rounds.min(8)).min(QUIET_MAX);
             let oldest = match timeout(quiet, self.read()).await.ok().flatten() {
                 Some(Response::RecordPart(part)) => {
@@ -230,9 +267,16 @@ impl Records {
                     Some(record.effects.previous).filter(|previous| *previous > self.after)
                 }
                 Some(Response::Refused(Refusal::RecordsGone { oldest })) => Some(oldest),
-                // No other replica would answer differently, as when this program must be upgraded.
+                // No other server would answer differently, as when this program must be upgraded.
                 Some(Response::Refused(refusal @ Refusal::Invalid { .. })) => {
                     self.hang_up();
+                    // Unless it is a replica, which was asked before the observers were known.
+                    if self.observer().is_none() {
+                        self.ledger.ask_for_servers().await;
+                        if self.find_observers().await {
+                            continue;
+                        }
+                    }
                     return Err(refusal.into());
                 }
                 _ => None,
@@ -249,7 +293,7 @@ impl Records {
     }
 
     /// Whether a block of `term` comes after a restore that the last record came before. A reader of
-    /// summaries is told of that by the replica.
+    /// summaries is told of that by the server.
     fn is_restored_by(&self, term: u64) -> bool {
         matches!(self.source, Source::Records)
             && self.term > 0
@@ -278,8 +322,15 @@ impl Records {
     async fn read(&mut self) -> Option<Response> {
         if self.subscription.is_none() {
             self.parts = vec![];
-            let connection = self.ledger.connect_to(self.seat()).await.ok()?;
-            self.rival = self.watch_for_rival(connection.clone());
+            let connection = match self.observer() {
+                Some(observer) => self.ledger.redialer().dialer().open(observer).await,
+                None => self.ledger.connect_to(self.seat()).await,
+            };
+            let connection = connection.ok()?;
+            self.rival = self.observers.clone().filter(|it| it.len() > 1).map(|observers| {
+                let watch = earlier_observer(self.ledger.clone(), observers, self.seat());
+                AbortOnDropHandle::new(tokio::spawn(watch))
+            });
             let request = match self.source {
                 Source::Records => Request::Records { after: self.after },
                 Source::Summaries { restored } => {
@@ -305,36 +356,84 @@ impl Records {
             (self.tried, self.turn) = (BTreeMap::new(), seat);
             return Err(Refusal::RecordsGone { oldest }.into());
         }
-        self.ledger.survey_seats();
+        if self.observer().is_none() {
+            self.ledger.survey_seats();
+        }
         self.ledger.pause(&mut self.backoff).await;
         Ok(())
     }
 
-    /// The oldest record that any replica has, and its seat, once the next one is given up.
+    /// The oldest record that any server has, and its place, once the next one is given up.
     fn oldest_to_be_had(&self) -> Option<(u64, usize)> {
         let gone = self.tried.iter().filter_map(|(seat, oldest)| Some(((*oldest)?, *seat)));
-        let (count, seats) = (gone.clone().count(), self.ledger.endpoints().len());
+        let (count, seats) = (gone.clone().count(), self.servers());
         let has_waited = self.tried.len() == seats && self.gone_since?.elapsed() >= GONE_PATIENCE;
-        gone.min().filter(|_| count == seats || (count > seats / 2 && has_waited))
+        gone.min().filter(|_| count == seats || (2 * count >= seats && has_waited))
     }
 
     fn hang_up(&mut self) {
         (self.subscription, self.rival) = (None, None);
     }
 
-    fn watch_for_rival(&self, in_use: Connection) -> Option<AbortOnDropHandle<(usize, Moves)>> {
-        let Access::Replicas(finder, _) = self.ledger.redialer().access() else { return None };
-        let (finder, own) = (finder.clone(), (self.seat(), self.moves));
-        let watch =
-            async move { earlier_follower(&finder, own, || Some(in_use.clone()), || None).await };
-        Some(AbortOnDropHandle::new(tokio::spawn(watch)))
+    /// Tells whether they have changed. Cancel-safe.
+    async fn find_observers(&mut self) -> bool {
+        let mut observers = match &self.choice {
+            Choice::Only(server) => vec![server.clone()],
+            _ => self.ledger.observers().await,
+        };
+        observers.retain(|it| !matches!(self.choice, Choice::Without(key) if it.identity == Some(key)));
+        let observers = Some(observers).filter(|it| !it.is_empty());
+        let is_news = observers != self.observers;
+        if is_news {
+            (self.observers, self.tried, self.gone_since) = (observers, BTreeMap::new(), None);
+        }
+        is_news
+    }
+
+    fn observer(&self) -> Option<&Endpoint> {
+        self.observers.as_ref()?.get(self.seat())
+    }
+
+    fn servers(&self) -> usize {
+        self.observers.as_ref().map_or_else(|| self.ledger.endpoints().len(), Vec::len)
     }
 
     fn seat(&self) -> usize {
-        self.turn % self.ledger.endpoints().len()
+        self.turn % self.servers()
     }
 
     fn is_at_leader(&self) -> bool {
-        matches!(self.ledger.redialer().access(), Access::Replicas(finder, _) if finder.leads(self.turn % KEYS))
+        let Access::Replicas(finder, _) = self.ledger.redialer().access() else { return false };
+        self.observers.is_none() && finder.leads(self.turn % KEYS)
+    }
+}
+
+/// Waits until one of the `observers` is steadily ahead of the one `in_use`, and gives its place.
+async fn earlier_observer(ledger: Ledger, observers: Vec<Endpoint>, in_use: usize) -> usize {
+    let executed = async |(observer, held): (&Endpoint, &mut Option<Connection>)| {
+        let asking = async {
+            let connection = match held.take() {
+                Some(connection) => connection,
+                None => ledger.redialer().dialer().open(observer).await.ok()?,
+            };
+            let Response::Status(status) = connection.call(&Request::Status).await? else {
+                return None;
+            };
+            *held = Some(connection);
+            (status.role == Role::Follower).then_some(status.executed.stamp)
+        };
+        timeout(QUIET_MAX, asking).await.ok()?
+    };
+    let (mut connections, mut was_ahead) = (vec![None; observers.len()], None);
+    loop {
+        sleep(COMPARISON_GAP).await;
+        let stamps = join_all(observers.iter().zip(&mut connections).map(&executed)).await;
+        let leads = |place: &usize| {
+            stamps[*place].zip(stamps[in_use]).is_some_and(|(it, own)| it.since(own) > LAG_MAX)
+        };
+        let ahead = (0..stamps.len()).filter(leads).max_by_key(|place| stamps[*place]);
+        if let Some(place) = ahead.and(std::mem::replace(&mut was_ahead, ahead)) {
+            return place;
+        }
     }
 }

@@ -7,6 +7,7 @@ mod child;
 mod error;
 pub mod files;
 pub mod keys;
+mod observers;
 pub mod operators_file;
 pub mod ownership;
 mod plan;

@@ -21,6 +21,8 @@ pub struct Plan {
     /// The venue's rules. Their `reporters` are replaced by new keys.
     pub terms: VenueTerms,
     pub reporters: usize,
+    /// For each ledger.
+    pub observers: usize,
     /// Whether its processes take a drill's faults.
     pub drill: bool,
 }
@@ -35,6 +37,7 @@ impl Default for Plan {
             overtime: None,
             terms: VenueTerms::default(),
             reporters: 3,
+            observers: OBSERVERS_MIN,
             drill: false,
         }
     }

@@ -62,7 +62,7 @@ impl ReplicaAddresses {
         })
     }
 
-    fn next_free(&mut self) -> Result<String> {
+    pub fn next_free(&mut self) -> Result<String> {
         let mut tries = 0;
         loop {
             (self.port, tries) = (self.port + 1, tries + 1);

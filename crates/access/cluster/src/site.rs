@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! deployment.toml       public; written last, so that its presence means "founded"
+//! deployment.servers.toml   the observers
 //! gateway.toml          where the gateway last listened
-//! keys/                 issuers, reporters, operators, and a folder for each replica
+//! keys/                 issuers, reporters, operators, and a folder for each replica and observer
 //! data/saltmarsh-0/     a replica's log and snapshots
 //! logs/saltmarsh-0.log
 //! ```
@@ -57,7 +58,7 @@ impl Paths<'_> {
 #[derive(Clone, Debug)]
 pub struct Site {
     folder: PathBuf,
-    deployment: Arc<Deployment>,
+    pub(crate) deployment: Arc<Deployment>,
 }
 
 impl Site {
@@ -96,6 +97,9 @@ impl Site {
     pub fn name(&self, process: Process) -> String {
         match process {
             Process::Replica(ledger, seat) => format!("{}-{seat}", self.ledger_name(ledger)),
+            Process::Observer(ledger, index) => {
+                format!("{}-observer-{index}", self.ledger_name(ledger))
+            }
             Process::Relay(index) => format!("relay-{index}"),
             Process::Gateway(index) => format!("gateway-{index}"),
             Process::Oracle => "oracle".to_owned(),
@@ -103,13 +107,18 @@ impl Site {
         }
     }
 
-    /// The data folder of a replica or a gateway.
+    /// The data folder of a replica, an observer or a gateway.
     pub fn data(&self, process: Process) -> PathBuf {
         self.folder.join("data").join(self.name(process))
     }
 
     pub fn log(&self, process: Process) -> PathBuf {
         self.folder.join("logs").join(format!("{}.log", self.name(process)))
+    }
+
+    /// The folder with the keys of a replica or an observer.
+    pub fn keys(&self, process: Process) -> keys::Folder {
+        keys::Folder(self.folder.join("keys").join(self.name(process)))
     }
 
     pub fn replica_keys(&self, ledger: LedgerId, seat: ReplicaId) -> keys::Folder {
@@ -161,6 +170,7 @@ impl Site {
     pub(crate) fn begin_founding(&self) -> Result<()> {
         let draft = self.draft_path();
         if draft.exists() && !Self::is_founded(&self.folder) {
+            drop(fs::remove_file(crate::servers_file::path_beside(&self.deployment_path())));
             for path in
                 SUBFOLDERS.map(|name| self.folder.join(name)).iter().filter(|it| it.exists())
             {

@@ -31,6 +31,8 @@ const LOG_BYTES_MAX: u64 = 4 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Process {
     Replica(LedgerId, ReplicaId),
+    /// One of a ledger's observers, by its place in the list.
+    Observer(LedgerId, usize),
     Relay(usize),
     /// Gateway 0 keeps history and answers what-ifs, and its addresses are [`Site::gateway`].
     Gateway(usize),
@@ -56,7 +58,9 @@ impl Cluster {
     pub fn found(folder: &Path, plan: &Plan, program: &Path) -> Result<Self> {
         crate::files::create_folder(folder)?;
         let lock = lock(folder)?;
-        let cluster = Self::new(plan.draw_up(folder)?, program, lock);
+        let mut site = plan.draw_up(folder)?;
+        site.list_observers(plan.observers)?;
+        let cluster = Self::new(site, program, lock);
         let site = &cluster.site;
         let found = |replica| {
             let mut arguments = cluster.arguments(replica, &site.draft_path())?;
@@ -76,6 +80,11 @@ impl Cluster {
     /// Takes charge of a folder that was founded before. Nothing runs yet.
     pub fn open(folder: &Path, program: &Path) -> Result<Self> {
         Ok(Self::new(Site::open(folder)?, program, lock(folder)?))
+    }
+
+    /// Gives each ledger that has none this many observers, which begin with a replica's records.
+    pub fn add_observers(&mut self, count: usize) -> Result<()> {
+        self.site.list_observers(count)
     }
 
     fn new(site: Site, program: &Path, _lock: File) -> Self {
@@ -123,16 +132,19 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts `relays` relays and every replica, unless one's port is taken. A replica that has
+    /// Starts `relays` relays, and every replica and observer, unless one's port is taken. A replica that has
     /// replaced a founder is left to whoever holds its keys.
     pub fn start_core(&self, relays: usize) -> Result<()> {
         let listed = self.site.deployment().ledgers.iter().flat_map(|ledger| &ledger.replicas);
         let founders = self.site.replicas().zip(listed).filter(|(_, it)| it.generation == 0);
         let (replicas, listed): (Vec<_>, Vec<_>) = founders.unzip();
+        let observers = self.site.deployment().servers.0.values().flat_map(|it| &it.observers);
         (listed.iter().flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address]))
+            .chain(observers.flat_map(|it| [&it.client_address, &it.metrics_address]))
             .try_for_each(|address| ports::await_free(address))?;
         replicas
             .into_iter()
+            .chain(self.site.observers())
             .chain((0..relays).map(Process::Relay))
             .try_for_each(|it| self.start(it))
     }
@@ -317,6 +329,12 @@ impl Cluster {
                 option("--data", &site.data(process));
                 "replica"
             }
+            Process::Observer(ledger, _) => {
+                option("--ledger", &site.ledger_name(ledger));
+                option("--keys", &site.keys(process).0);
+                option("--data", &site.data(process));
+                "observer"
+            }
             Process::Gateway(index) => {
                 let addresses = self.gateway(index)?;
                 option("--http", &addresses.http);
@@ -361,6 +379,10 @@ impl Drop for Cluster {
         let disk = Host::real().disk;
         for replica in self.site.replicas() {
             let _ = disk.remove_witness_folder(&self.site.data(replica));
+        }
+        let copies = self.site.observers().flat_map(|it| fs::read_dir(self.site.data(it)));
+        for copy in copies.flatten().flatten() {
+            let _ = disk.remove_witness_folder(&copy.path());
         }
     }
 }

@@ -11,6 +11,7 @@ mod history;
 mod init;
 mod load;
 mod maker;
+mod observer;
 mod operator;
 mod oracle;
 mod relay;
@@ -83,6 +84,7 @@ commands! {
 
     // Serving
     Replica(replica::Replica),
+    Observer(observer::Observer),
     Standby(standby::Standby),
     Relay(relay::Relay),
     Gateway(gateway::Gateway),
@@ -116,7 +118,8 @@ commands! {
 impl Command {
     /// Whether it serves until it is stopped, with nobody at its terminal.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Replica(_) | Self::Standby(_) | Self::Gateway(_) | Self::Oracle(_))
+        matches!(self, Self::Replica(_) | Self::Observer(_) | Self::Standby(_))
+            || matches!(self, Self::Gateway(_) | Self::Oracle(_))
             || matches!(self, Self::Relay(relay) if !relay.once)
             || matches!(self, Self::Keeper(keeper) if keeper.is_server())
     }

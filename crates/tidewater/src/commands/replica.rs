@@ -104,7 +104,7 @@ impl Replica {
 }
 
 /// Leaves the disk its share of this process's open files.
-fn connections_max() -> Outcome<usize> {
+pub fn connections_max() -> Outcome<usize> {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     connections_within(files).ok_or_else(|| {
         let needed = FILES_RESERVED + CONNECTIONS_MIN;

@@ -82,7 +82,7 @@ impl Up {
             plan.overtime = self.overtime;
             return Ok(Cluster::found(&self.data, &plan, &program)?);
         }
-        let cluster = Cluster::open(&self.data, &program)?;
+        let mut cluster = Cluster::open(&self.data, &program)?;
         let founded = cluster.site().deployment();
         let (ledgers, window) = (founded.founders() - 1, founded.protocol.seizure_window);
         let (stale_after, overtime) = (founded.protocol.stale_after, founded.overtime());
@@ -99,6 +99,7 @@ impl Up {
             );
             return Err(Failure::bad_input("bad_config", why));
         }
+        cluster.add_observers(wire::OBSERVERS_MIN)?;
         Ok(cluster)
     }
 

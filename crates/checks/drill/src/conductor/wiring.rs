@@ -42,6 +42,7 @@ impl Wiring {
             protocol,
             overtime,
             drill: true,
+            observers: if has_observers(program) { wire::OBSERVERS_MIN } else { 0 },
             ..Plan::default()
         };
         let cluster = Cluster::found(folder, &plan, program)?;
@@ -50,7 +51,8 @@ impl Wiring {
             Self { cluster, scenario: scenario.clone(), switches: BTreeMap::new(), traders };
         let relays =
             (0..scenario.honest_relays.max(1) + scenario.hostile_relays.len()).map(Process::Relay);
-        for process in wiring.cluster.site().replicas().chain(relays) {
+        let site = wiring.cluster.site();
+        for process in site.replicas().chain(site.observers()).chain(relays) {
             let mut switch = Switch::new(Conditions::default());
             wiring.cluster.set_arguments(
                 process,
@@ -153,6 +155,12 @@ impl Wiring {
         let replica = &ledger.replicas[usize::from(seat)];
         vec![replica.peer_address.clone(), replica.client_address.clone()]
     }
+}
+
+/// The replicas of an earlier release keep the records themselves.
+fn has_observers(program: &Path) -> bool {
+    let help = std::process::Command::new(program).args(["help", "observer"]).output();
+    help.is_ok_and(|it| it.status.success())
 }
 
 /// The replicas that are killed, paused or cut off.

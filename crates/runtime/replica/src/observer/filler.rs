@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Endpoint, Error, Ledger, Summary};
+use client::{Connection, Endpoint, Error, Ledger, Summaries, Summary};
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Record, Refusal};
+use wire::stream::{Consistency, Request, Response};
+use wire::{Query, Record, Refusal, Restore, View};
 
 use super::Observer;
 use crate::records::{Archive, Gap};
@@ -50,30 +51,46 @@ impl Filler {
         sources.extend(self.ledger.endpoints());
         for are_summaries in [false, true] {
             for source in std::mem::take(&mut sources) {
-                let gaps = self.archive.gaps().into_iter();
-                let mut answers = true;
-                for gap in gaps.filter(|it| it.is_of_summaries == are_summaries) {
-                    answers = answers && self.fill(gap, &source).await.is_some();
+                let mut gaps = self.archive.gaps();
+                gaps.retain(|it| it.is_of_summaries == are_summaries);
+                if gaps.is_empty() || self.fill(gaps, &source).await.is_some() {
+                    sources.push(source);
                 }
-                sources.extend(answers.then_some(source));
             }
         }
     }
 
-    /// Takes all that `source` has of `gap`. Gives `None` if it fails, or is of another history.
-    async fn fill(&self, gap: Gap, source: &Endpoint) -> Option<()> {
-        let mut after = gap.blocks.after;
-        while after < gap.blocks.last {
-            after = self.fill_one_file(gap, after, source).await?;
+    /// Takes all that `source` has of the `gaps`. Gives `None` if it fails, or is of another history.
+    async fn fill(&self, gaps: Vec<Gap>, source: &Endpoint) -> Option<()> {
+        self.observer.require_sound().ok()?;
+        let restore = self.observer.head.borrow().as_ref()?.restores.last().copied();
+        let theirs = timeout(SILENCE_MAX, self.last_restore_at(source)).await.ok()??;
+        for gap in (theirs == restore).then_some(gaps)? {
+            let mut after = gap.blocks.after;
+            while after < gap.blocks.last {
+                let reader = match gap.is_of_summaries {
+                    true => self.ledger.summaries(after, restore),
+                    false => self.ledger.records(after).into(),
+                };
+                after = self.fill_one_file(gap, reader.only_from(source.clone())).await?;
+            }
         }
         Some(())
     }
 
+    async fn last_restore_at(&self, source: &Endpoint) -> Option<Option<Restore>> {
+        let (deployment, ledger) = self.observer.config.origin();
+        let connection = Connection::open(&self.observer.host, source, deployment, ledger).await;
+        let request = Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
+        match connection.ok()?.call(&request).await? {
+            Response::View { view: View::Ledger(view), .. } => Some(view.restores.last().copied()),
+            _ => None,
+        }
+    }
+
     /// Returns the block to go on after.
-    async fn fill_one_file(&self, gap: Gap, after: u64, source: &Endpoint) -> Option<u64> {
-        self.observer.require_sound().ok()?;
-        let restore = self.observer.head.borrow().as_ref()?.restores.last().copied();
-        let mut reader = self.ledger.records_at(source.clone(), after, gap.is_of_summaries, restore);
+    async fn fill_one_file(&self, gap: Gap, mut reader: Summaries) -> Option<u64> {
+        let after = reader.position();
         let mut filling = self.archive.filling(gap);
         let (mut batch, mut bytes) = (Vec::<Record>::new(), 0);
         let resumes_after = loop {
@@ -97,7 +114,7 @@ impl Filler {
         };
         let filling = self.archive.extend(filling, after, batch).await;
         match self.archive.clone().store(filling).await {
-            Ok(Some(last)) => tracing::info!(after, last, source.address, "fetched missing blocks"),
+            Ok(Some(last)) => tracing::info!(after, last, "fetched missing blocks"),
             Ok(None) => {}
             Err(error) => {
                 self.observer.metrics.records.failures.inc();

@@ -61,15 +61,11 @@ fn record_gaps(records: &Contents, summaries: &Held, bytes_max: u64) -> Vec<Bloc
 }
 
 fn summary_gaps(records: &Contents, Held { contents, bytes_max }: &Held) -> Vec<Blocks> {
-    let whole = Contents { last: records.oldest(), ..(**contents).clone() };
-    let after = Blocks { after: contents.last, last: records.oldest() };
     // Nearer to their bound, the oldest may have been dropped to keep within it.
-    let before = (contents.bytes() < bytes_max / 2)
-        .then_some(Blocks { after: 0, last: contents.oldest() });
-    let mut gaps = Vec::from_iter(before.into_iter().chain(whole.gaps()));
-    if gaps.last().is_none_or(|it| it.last < after.last) {
-        gaps.push(after);
-    }
+    let before =
+        (contents.bytes() < bytes_max / 2).then_some(Blocks { after: 0, last: contents.oldest() });
+    let after = Blocks { after: contents.last, last: records.oldest() };
+    let mut gaps = Vec::from_iter(before.into_iter().chain(contents.gaps()).chain([after]));
     gaps.retain(|it| it.after < it.last);
     gaps
 }

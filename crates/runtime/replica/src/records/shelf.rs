@@ -297,7 +297,7 @@ fn are_gone(error: &io::Error) -> bool {
 /// What a shelf held at one moment.
 #[derive(Clone)]
 pub struct Contents {
-    pub(super) folder: Arc<dyn Folder>,
+    folder: Arc<dyn Folder>,
     pub segments: Vec<Segment>,
     pub last: u64,
 }
