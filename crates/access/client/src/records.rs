@@ -13,7 +13,9 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
-use wire::{BlockInfo, Event, KEYS, Key, Record, Refusal, ReplicaStatus, Restore, Role, Span, Stamp, decode};
+use wire::{
+    BlockInfo, Event, KEYS, Key, Record, Refusal, ReplicaStatus, Restore, Role, Span, Stamp, decode,
+};
 
 use crate::backoff::Backoff;
 use crate::redial::Access;
@@ -381,7 +383,8 @@ impl Records {
             Choice::Only(server) => vec![server.clone()],
             _ => self.ledger.observers().await,
         };
-        observers.retain(|it| !matches!(self.choice, Choice::Without(key) if it.identity == Some(key)));
+        observers
+            .retain(|it| !matches!(self.choice, Choice::Without(key) if it.identity == Some(key)));
         let observers = Some(observers).filter(|it| !it.is_empty());
         let is_news = observers != self.observers;
         if is_news {

@@ -60,10 +60,11 @@ impl Ledger {
     /// Brings the list up to date, if three replicas answer.
     pub(crate) async fn ask_for_servers(&self) {
         let Some(list) = self.server_list() else { return };
-        let ask = async |seat| match self.connect_to(seat).await.ok()?.call(&Request::Servers).await? {
-            Response::Servers(servers) => servers.check().is_ok().then_some(servers),
-            _ => None,
-        };
+        let ask =
+            async |seat| match self.connect_to(seat).await.ok()?.call(&Request::Servers).await? {
+                Response::Servers(servers) => servers.check().is_ok().then_some(servers),
+                _ => None,
+            };
         let asked = (0..KEYS).map(|seat| timeout(ANSWER_TIME_MAX, ask(seat)));
         let (mut asked, mut lists) = (FuturesUnordered::from_iter(asked), vec![]);
         while let Some(answer) = asked.next().await {

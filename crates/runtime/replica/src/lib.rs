@@ -12,6 +12,7 @@
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
 //! | `standby` | At another site: copies a follower's log, and checks it with `execute` |
+//! | `observer` | A standby that also keeps the records, and answers with parts of `serve` |
 //!
 //! `execute` publishes its progress and knows no reader, and `routes` passes that and the peers'
 //! notes on. `tests/replica/imports.rs` says which module may import which.
@@ -32,6 +33,7 @@ mod metrics;
 mod monitor;
 mod node;
 mod notices;
+pub mod observer;
 mod peers;
 mod pulls;
 mod records;

@@ -77,7 +77,8 @@ impl Place {
     fn with_media<T>(&self, work: impl FnOnce(&mut Media) -> io::Result<T>) -> io::Result<T> {
         self.process.check_alive()?;
         let hardware = &self.process.machine.0;
-        work(&mut if self.in_memory { hardware.memory.lock() } else { hardware.disk.lock() })
+        let media = if self.in_memory { &hardware.memory } else { &hardware.disk };
+        work(&mut media.lock())
     }
 
     /// Counts one change, and lets the planned fault strike if it is due.

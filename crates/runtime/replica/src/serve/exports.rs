@@ -1,6 +1,6 @@
-//! Exports the whole state as it is after an agreed block, so that a reader can compare replicas.
+//! Exports the whole state as it is after an agreed block, so that a reader can compare servers.
 //!
-//! That needs turns at three replicas at one moment. So a reader first reserves them, by asking for the
+//! That needs turns at three servers at one moment. So a reader first reserves them, by asking for the
 //! state at stamp zero. That call waits in line, and leaves its turn to the connection's next export.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::stream::Response;
 use wire::{Refusal, Span};
 
-use super::{Reply, Services};
+use super::{Reply, Server};
 use crate::execute::{Exporter, Wanted};
 use crate::limits::time_to_read;
 
@@ -30,7 +30,7 @@ const TURN_AHEAD: Duration = Duration::from_secs(2);
 /// long as a client waits for the state to be copied.
 const LEASE: Duration = Duration::from_secs(30);
 
-/// A reserved turn is kept while its reader waits out a `LEASE` at other replicas.
+/// A reserved turn is kept while its reader waits out a `LEASE` at other servers.
 const RESERVED_LEASE: Duration = LEASE.saturating_mul(2);
 const _: () =
     assert!(TURN_WAIT_MAX.as_secs() > RESERVED_LEASE.as_secs() + EXPORT_TIME_MAX.as_secs());
@@ -39,30 +39,31 @@ const _: () =
 pub type Reserved = Arc<Mutex<Option<Turn>>>;
 
 pub struct Exports {
+    server: Arc<dyn Server>,
     exporter: Exporter,
     turns: Turns,
 }
 
 impl Exports {
-    pub fn new(exporter: Exporter) -> Self {
-        Self { exporter, turns: Turns::new(EXPORTS_MAX) }
+    pub fn new(server: Arc<dyn Server>, exporter: Exporter) -> Self {
+        Self { server, exporter, turns: Turns::new(EXPORTS_MAX) }
     }
 }
 
 /// Sends what is `wanted`, and returns why it stopped.
 pub async fn export(
-    services: Arc<Services>,
+    exports: Arc<Exports>,
     reply: Reply,
     wanted: Wanted,
     reserved: Reserved,
 ) -> Refusal {
-    if let Err(refusal) = services.node.require_sound() {
+    if let Err(refusal) = exports.server.require_sound() {
         return refusal;
     }
     if matches!(wanted, Wanted::Answers { from: RESERVING }) {
-        return reserve(&services.exports.turns, &reply, &reserved).await;
+        return reserve(&exports.turns, &reply, &reserved).await;
     }
-    match timeout(EXPORT_TIME_MAX, send_pages(&services, &reply, wanted, &reserved)).await {
+    match timeout(EXPORT_TIME_MAX, send_pages(&exports, &reply, wanted, &reserved)).await {
         Ok(Ok(())) => Refusal::unavailable("the export has ended"),
         Ok(Err(refusal)) => refusal,
         Err(_) => Refusal::unavailable("the export was read too slowly"),
@@ -79,17 +80,17 @@ async fn reserve(turns: &Turns, reply: &Reply, reserved: &Reserved) -> Refusal {
 }
 
 async fn send_pages(
-    services: &Services,
+    exports: &Exports,
     reply: &Reply,
     wanted: Wanted,
     reserved: &Reserved,
 ) -> Result<(), Refusal> {
-    let Services { node, exports, .. } = services;
-    if matches!(wanted, Wanted::Answers { from } if from.since(node.likely_stamp()) > NOTICE_MAX) {
+    let server = &exports.server;
+    if matches!(wanted, Wanted::Answers { from } if from.since(server.likely_stamp()) > NOTICE_MAX) {
         return Err(Refusal::out_of_range("stamp"));
     }
     if let Wanted::Answers { from } = wanted {
-        sleep(Duration::from(from.since(node.likely_stamp())).saturating_sub(TURN_AHEAD)).await;
+        sleep(Duration::from(from.since(server.likely_stamp())).saturating_sub(TURN_AHEAD)).await;
     }
     let mut turn = reserved.lock().take();
     match &turn {
@@ -100,18 +101,18 @@ async fn send_pages(
     }
     let turn = turn.ok_or_else(|| Refusal::unavailable(BUSY))?;
     let lacking = |_| match wanted {
-        Wanted::Restored => Refusal::unavailable("this replica has kept no state from a restore"),
+        Wanted::Restored => Refusal::unavailable("this server has kept no state from a restore"),
         _ => Refusal::unavailable(STAMP_PASSED),
     };
     let (at, pages) = (exports.exporter)(wanted, turn).await.map_err(lacking)?;
-    let worker = node.host.worker("export", pages);
+    let worker = server.host().worker("export", pages);
     let mut lease_end = Instant::now() + LEASE;
     loop {
         let page = worker.run(move |pages| pages.next_on_lease(lease_end)).await.transpose()?;
         let bytes = page.as_ref().map_or(0, |it| it.len() as u64);
         lease_end = lease_end.min(Instant::now() + LEASE) + time_to_read(bytes);
         reply.connection.outbox.room().await;
-        node.require_sound()?;
+        server.require_sound()?;
         let is_last = page.is_none();
         reply.send(Response::Export { at, page: page.unwrap_or_default() });
         if is_last {

@@ -1,6 +1,7 @@
 //! Takes connections, and keeps their number bounded without ever locking a newcomer out.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -8,12 +9,17 @@ use std::time::Duration;
 use admission::share::Share;
 use admission::turns::Caller;
 use client::overtaking::ShedOrders;
-use host::{Listener, Throttle};
+use host::frame::FrameReader;
+use host::tls::Identity;
+use host::{Host, Listener, Stream, Throttle};
+use tokio::time::timeout;
+use wire::Refusal;
 use tokio::task::JoinSet;
-use wire::stream::is_loopback;
+use wire::stream::{CALL_BYTES_MAX, is_loopback};
 
-use super::{Services, session};
-use crate::connection::{Connection, Outbox};
+use crate::Config;
+use crate::connection::{Connection, Outbox, Reply};
+use crate::metrics::Metrics;
 use crate::limits::*;
 
 /// The rest after a failure to accept, as when file descriptors have run out.
@@ -21,10 +27,80 @@ const ACCEPT_REST: Duration = Duration::from_millis(10);
 /// Evicted connections that still hold their sockets. Accepting waits for them beyond this.
 const CLOSING_MAX: usize = 32;
 
-pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
-    let node = &services.node;
-    let is_plain = node.config.own().is_ok_and(|own| is_loopback(&own.client_address));
-    let identity = (!is_plain).then(|| node.config.tls_identity());
+/// What all of a server's connections have in common.
+pub struct Listening {
+    pub host: Host,
+    /// Connections are plain without one.
+    pub identity: Option<Identity>,
+    pub connections_max: usize,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Listening {
+    /// For a server that is listed at this `address`.
+    pub fn new(host: &Host, config: &Config, address: &str, metrics: Arc<Metrics>) -> Self {
+        let identity = (!is_loopback(address)).then(|| config.tls_identity());
+        let connections_max = config.options.connections_max;
+        Self { host: host.clone(), identity, connections_max, metrics }
+    }
+}
+
+/// A connection that has yet to be served.
+pub struct Accepted {
+    pub connection: Arc<Connection>,
+    stream: Stream,
+    listening: Arc<Listening>,
+}
+
+impl Accepted {
+    /// Has its calls `read`, and writes their answers, until either ends or it is cut off.
+    pub async fn serve<F>(self, read: impl FnOnce(FrameReader) -> F)
+    where
+        F: Future<Output = io::Result<()>>,
+    {
+        let Self { connection, stream, listening } = self;
+        let (Listening { host, identity, metrics, .. }, outbox) = (&*listening, &connection.outbox);
+        let serving = async {
+            let stream = match identity {
+                Some(own) => timeout(GREETING_TIME_MAX, host.tls.accept(stream, own)).await??.0,
+                None => stream,
+            };
+            let (reading, writing) = tokio::io::split(stream);
+            let calls = async {
+                let ended = read(FrameReader::new(reading, CALL_BYTES_MAX)).await;
+                if let Some(error) =
+                    ended.as_ref().err().filter(|it| it.kind() == io::ErrorKind::InvalidData)
+                {
+                    let reply = Reply { connection: connection.clone(), call: 0, signed_as: None };
+                    reply.refuse(Refusal::Malformed { cause: error.to_string() });
+                }
+                _ = timeout(GREETING_TIME_MAX, outbox.unsent_at_most(0)).await;
+                ended
+            };
+            tokio::select! {
+                ended = calls => ended,
+                ended = outbox.pump(writing) => ended,
+            }
+        };
+        let ended = tokio::select! {
+            ended = serving => ended,
+            () = outbox.is_cut_off() => {
+                metrics.connections_cut.inc();
+                Ok(())
+            }
+        };
+        tracing::debug!(connection = connection.id, ?ended, "a connection ended");
+        outbox.cut_off();
+    }
+}
+
+/// Runs a `session` for each connection.
+pub async fn listen<F: Future<Output = ()> + Send + 'static>(
+    mut listener: Box<dyn Listener>,
+    listening: Listening,
+    session: impl Fn(Accepted) -> F,
+) {
+    let listening = Arc::new(listening);
     let unsent = Share::new(UNSENT_BYTES_MAX, UNSENT_BYTES_ASSURED);
     let feeds = Share::new(FEEDS_MAX, FEEDS_ASSURED);
     let streams = Share::new(STREAMS_MAX, STREAMS_ASSURED);
@@ -38,7 +114,7 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                     }
                     accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
                         Ok((stream, from)) => {
-                            if open.len() >= node.config.options.connections_max {
+                            if open.len() >= listening.connections_max {
                                 evict(&mut open);
                             }
                             id += 1;
@@ -48,14 +124,14 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                                 outbox: Outbox::new(unsent.sibling()),
                                 feeds: feeds.sibling(),
                                 streams: streams.sibling(),
-                                heard_at: node.now().into(),
+                                heard_at: listening.host.clock.boot_micros().into(),
                                 is_redirected: false.into(),
                                 shed: shed.sibling().into(),
         junk: junk.sibling(),
-                                metrics: node.metrics.clone(),
+                                metrics: listening.metrics.clone(),
                             });
                             open.insert(id, connection.clone());
-                            let session = session::run(stream, identity.clone(), connection, services.clone());
+                            let session = session(Accepted { connection, stream, listening: listening.clone() });
                             sessions.spawn(async move {
                                 session.await;
                                 id
@@ -68,7 +144,7 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
                         }
                     }
                 }
-        node.metrics.connections.set(open.len() as i64);
+        listening.metrics.connections.set(open.len() as i64);
     }
 }
 

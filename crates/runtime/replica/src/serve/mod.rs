@@ -1,5 +1,6 @@
 //! Serves the binary stream of [`wire::stream`].
 
+mod calls;
 mod catch_up;
 mod deliveries;
 mod evidence;
@@ -10,7 +11,9 @@ mod listener;
 mod log;
 mod reads;
 mod recent;
+pub mod records;
 mod revocations;
+mod server;
 mod session;
 mod streams;
 mod subscribers;
@@ -19,11 +22,14 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedSender;
 
-pub use exports::Exports;
+pub use calls::Calls;
+pub use exports::{Exports, Reserved, export};
 pub use feeds::{FeedNews, run as run_feeds};
 pub use forwarding::Forwarding;
-pub use listener::listen;
-pub use reads::start_reads;
+pub use listener::{Accepted, Listening, listen};
+pub use reads::{Reads, start_desk, start_reads};
+pub use server::Server;
+pub use session::run as run_session;
 
 use crate::connection::Reply;
 use crate::node::Node;
@@ -41,7 +47,7 @@ pub struct Services {
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,
-    pub exports: Exports,
+    pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
     pub revocations: revocations::Revocations,

@@ -5,20 +5,22 @@
 //! waits until this replica has executed all that was committed when it arrived, and the reads that
 //! arrive together share that wait.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::{Answer, Reading, Step};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 use wire::stream::{Consistency, Response};
 use wire::{
     BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, Topic, View,
 };
 
-use super::Reply;
+use super::{Reply, Server};
 use super::feeds::FeedNews;
 use super::subscribers::Subscriber;
 use crate::execute::{LiveState, Reader};
@@ -31,6 +33,8 @@ const VISIT_READS_MAX: usize = 256;
 const VISIT_TIME_MAX: u64 = 200;
 /// How many slow readings may run at once. The state keeps old rows for each.
 const SLOW_READS_MAX: usize = 4;
+/// How long a read waits for the block that it must follow. Its caller can then ask elsewhere.
+const BLOCK_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// By connection.
 type Waiting = Turns<u64, Fifo<Read>>;
@@ -61,11 +65,18 @@ enum Purpose {
 pub struct Reads {
     linearizable: UnboundedSender<Read>,
     committed: UnboundedSender<Read>,
+    after_block: UnboundedSender<(u64, Read)>,
 }
 
 impl Reads {
     pub fn query(&self, reply: Reply, query: Query, how: Consistency, turn: OwnedSemaphorePermit) {
         _ = self.queue(how).send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
+    }
+
+    /// Answers once the state has this `block`.
+    pub fn query_after(&self, reply: Reply, query: Query, block: u64, turn: OwnedSemaphorePermit) {
+        let read = Read { reply, query, purpose: Purpose::Query, _turn: turn };
+        _ = self.after_block.send((block, read));
     }
 
     /// `query` is what the `question` asks.
@@ -120,19 +131,56 @@ impl Reads {
     }
 }
 
-/// Starts the tasks behind queries and snapshots.
-pub fn start_reads(
-    node: &Arc<Node>,
-    reader: Reader,
-    to_feeds: UnboundedSender<FeedNews>,
-    tasks: &mut JoinSet<()>,
-) -> Reads {
+/// Starts the tasks behind a replica's queries and snapshots.
+pub fn start_reads(node: &Arc<Node>, reader: Reader, to_feeds: UnboundedSender<FeedNews>, tasks: &mut JoinSet<()>) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
-    let (committed, for_desk) = mpsc::unbounded_channel();
-    let reads = Reads { linearizable, committed: committed.clone() };
-    tasks.spawn(pass_barriers(node.clone(), for_barrier, committed, to_feeds.clone()));
-    tasks.spawn(answer_in_turn(node.clone(), reader, for_desk, to_feeds));
+    let reads = Reads { linearizable, ..start_desk(node.clone(), reader, to_feeds.clone(), tasks) };
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone(), to_feeds));
     reads
+}
+
+/// The same for a server that takes no linearizable reads.
+pub fn start_desk(server: Arc<dyn Server>, reader: Reader, to_feeds: UnboundedSender<FeedNews>, tasks: &mut JoinSet<()>) -> Reads {
+    let (committed, for_desk) = mpsc::unbounded_channel();
+    let (after_block, for_blocks) = mpsc::unbounded_channel();
+    tasks.spawn(await_blocks(server.clone(), for_blocks, committed.clone()));
+    tasks.spawn(answer_in_turn(server, reader, for_desk, to_feeds));
+    Reads { linearizable: mpsc::unbounded_channel().0, committed, after_block }
+}
+
+async fn await_blocks(
+    server: Arc<dyn Server>,
+    mut reads: UnboundedReceiver<(u64, Read)>,
+    desk: UnboundedSender<Read>,
+) {
+    let (mut heads, mut arrived) = (server.head().clone(), vec![]);
+    // By block and number, and the same in order of arrival.
+    let (mut waiting, mut deadlines, mut number) = (BTreeMap::new(), VecDeque::new(), 0u64);
+    loop {
+        let next_deadline = deadlines.front().map_or_else(Instant::now, |(at, _)| *at);
+        tokio::select! {
+            count = reads.recv_many(&mut arrived, usize::MAX) => if count == 0 { return },
+            changed = timeout_at(next_deadline, heads.changed()), if !waiting.is_empty() => {
+                if matches!(changed, Ok(Err(_))) { return }
+            }
+        }
+        let now = Instant::now();
+        for (block, read) in arrived.drain(..) {
+            number += 1;
+            waiting.insert((block, number), read);
+            deadlines.push_back((now + BLOCK_WAIT_MAX, (block, number)));
+        }
+        let executed = heads.borrow_and_update().as_ref().map(|head| head.block.number);
+        while let Some(due) = waiting.first_entry().filter(|it| Some(it.key().0) <= executed) {
+            _ = desk.send(due.remove());
+        }
+        while let Some((_, key)) =
+            deadlines.pop_front_if(|(at, key)| *at <= now || !waiting.contains_key(key))
+        {
+            let late = waiting.remove(&key).into_iter();
+            late.for_each(|it| it.reply.refuse(Refusal::unavailable("this server is behind")));
+        }
+    }
 }
 
 async fn pass_barriers(
@@ -154,12 +202,12 @@ async fn pass_barriers(
 }
 
 async fn answer_in_turn(
-    node: Arc<Node>,
+    server: Arc<dyn Server>,
     reader: Reader,
     mut reads: UnboundedReceiver<Read>,
     feeds: UnboundedSender<FeedNews>,
 ) {
-    let (worker, unsent) = (node.host.worker("query", feeds), Arc::<Mutex<Unsent>>::default());
+    let (worker, unsent) = (server.host().worker("query", feeds), Arc::<Mutex<Unsent>>::default());
     let (mut desk, mut arrived) = (Desk::default(), vec![]);
     loop {
         if (desk.is_idle() || !reads.is_empty())
@@ -170,16 +218,16 @@ async fn answer_in_turn(
         for read in arrived.drain(..) {
             desk.waiting.push((read.reply.connection.id, ()), read, 1);
         }
-        let (node, worker, unsent) = (node.clone(), worker.clone(), unsent.clone());
+        let (server, worker, unsent) = (server.clone(), worker.clone(), unsent.clone());
         desk = reader
             .visit(move |state| {
-                let answered = desk.visit(&node, state);
+                let answered = desk.visit(&*server, state);
                 let count = answered.len();
                 for (read, answer) in answered {
                     unsent.lock().push((read.reply.connection.id, ()), (read, answer), 1);
                 }
                 let next = std::iter::from_fn(move || Some(unsent.lock().pop()?.0));
-                worker.submit(move |feeds| send(&node, next.take(count), feeds));
+                worker.submit(move |feeds| send(&*server, next.take(count), feeds));
                 desk
             })
             .await;
@@ -209,10 +257,10 @@ impl Desk {
     }
 
     /// Takes one step of a slow read, and begins as many others as there is time for.
-    fn visit(&mut self, node: &Node, state: Option<&mut State>) -> Answered {
-        let began = node.now();
+    fn visit(&mut self, server: &dyn Server, state: Option<&mut State>) -> Answered {
+        let began = server.now();
         let loaded = state.ok_or_else(|| Refusal::unavailable("this replica has no state yet"));
-        let state = match node.require_sound().and(loaded) {
+        let state = match server.require_sound().and(loaded) {
             Ok(state) => state,
             Err(refusal) => return self.refuse_all(&refusal),
         };
@@ -233,11 +281,11 @@ impl Desk {
                 }
                 Reading::Slow(step) => self.slow.push_back((read, state.block(), step)),
             }
-            if node.now() - began >= VISIT_TIME_MAX {
+            if server.now() - began >= VISIT_TIME_MAX {
                 break;
             }
         }
-        node.metrics.time(Stage::Query, began, node.now());
+        server.metrics().time(Stage::Query, began, server.now());
         answered
     }
 
@@ -249,7 +297,7 @@ impl Desk {
     }
 }
 
-fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
+fn send(server: &dyn Server, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
     let mut started = vec![];
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         let (at, answer) = match answer {
@@ -263,7 +311,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
             // A gateway must see this one, to turn to another replica.
             (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal, feeds),
             (answer, Purpose::Signed(question)) => {
-                let (origin, key) = (node.config.origin(), &node.config.identity);
+                let (origin, key) = (server.config().origin(), &server.config().identity);
                 read.reply.send(Response::SignedAnswer(question.answer(origin, at, answer, key)));
             }
             (Err(refusal), _) => read.refuse(refusal, feeds),
@@ -274,7 +322,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                 else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
-                let config = &node.config;
+                let config = server.config();
                 let of = (config.deployment.id, config.ledger, command);
                 let signed =
                     SignedOutcome::new(&of, at.stamp, receipt.as_deref(), &config.identity);
@@ -284,7 +332,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSen
                 let View::Revoked(orders) = view else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
-                let (deployment, key) = (node.config.deployment.id, &node.config.identity);
+                let (deployment, key) = (server.config().deployment.id, &server.config().identity);
                 read.reply
                     .send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
             }

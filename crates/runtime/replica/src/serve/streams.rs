@@ -1,109 +1,19 @@
-//! Streams of records and of proofs. Each goes as fast as its reader, and any replica serves it.
+//! Streams of proofs. Each goes as fast as its reader, and any replica serves it.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::sleep;
 use wire::stream::{BEAT_PACES_MAX, Response};
 use wire::{
-    Checkpoint, Cursor, LedgerId, RUN_MESSAGES_MIN, Refusal, Span, Stamp, URGENT_LANE, lanes_from,
+    Checkpoint, Cursor, LedgerId, RUN_MESSAGES_MIN, Refusal, Span, URGENT_LANE, lanes_from,
 };
 
 use super::{Reply, Services};
-use crate::execute::Head;
-use crate::limits::STREAMS_MAX;
-use crate::records::{Bookmark, SummaryBookmark};
 
 /// The venue's proofs leave at most once in this many microseconds. No margin waits for them, and one
 /// for each block would cost three relays and five replicas a delivery and a certificate's check.
 const VENUE_PROOF_GAP: u64 = 20_000;
-
-/// One stream's place within the limit, until it is dropped.
-pub struct StreamPermit(Reply);
-
-impl StreamPermit {
-    pub fn take(reply: Reply) -> Result<Self, Refusal> {
-        if !reply.connection.streams.take(1) {
-            return Err(Refusal::PastLimit { what: "streams".into(), limit: STREAMS_MAX as u64 });
-        }
-        Ok(Self(reply))
-    }
-
-    pub fn reply(&self) -> &Reply {
-        &self.0
-    }
-}
-
-impl Drop for StreamPermit {
-    fn drop(&mut self) {
-        self.0.connection.streams.give_back(1);
-    }
-}
-
-/// Sends the record of every block above `after`, and returns why it had to stop.
-pub async fn records(services: Arc<Services>, reply: Reply, after: u64) -> Refusal {
-    let mut bookmark = Bookmark::new(after);
-    let Err(refusal): Result<Infallible, _> = async {
-        services.node.require_sound()?;
-        loop {
-            send_records(&services, &reply, services.archive.read(&mut bookmark).await?).await?;
-        }
-    }
-    .await;
-    refusal
-}
-
-/// The same for a history, which gets summaries where records are gone. It must know of the same
-/// restores as this replica, or block `after` may not be the same block to both.
-pub async fn summaries(
-    services: Arc<Services>,
-    reply: Reply,
-    after: u64,
-    restored: Option<Stamp>,
-) -> Refusal {
-    let (mut bookmark, mut heads) = (SummaryBookmark::new(after), services.node.head.clone());
-    let last_restore = |head: &Head| head.restores.last().map(|restore| restore.stamp);
-    let differs =
-        |head: &Option<Head>| head.as_ref().is_some_and(|it| last_restore(it) != restored);
-    let Err(refusal): Result<Infallible, _> = async {
-        services.node.require_sound()?;
-        loop {
-            let read = tokio::select! {
-                biased;
-                _ = heads.wait_for(differs) => Ok(vec![]),
-                read = services.archive.read_summaries(&mut bookmark) => read,
-            };
-            // A block's head is published before its record, so none of a later restore slips by.
-            if let Some(head) = heads.borrow().as_ref().filter(|it| last_restore(it) != restored) {
-                if last_restore(head) > restored {
-                    reply.send(Response::Restores(head.restores.clone()));
-                }
-                return Err(Refusal::unavailable("this replica's last restore is another"));
-            }
-            send_records(&services, &reply, read?).await?;
-        }
-    }
-    .await;
-    refusal
-}
-
-/// Sends large records in parts, so that none is too large for a frame or for an outbox.
-async fn send_records(
-    services: &Services,
-    reply: &Reply,
-    records: Vec<Bytes>,
-) -> Result<(), Refusal> {
-    for mut record in records {
-        while !record.is_empty() {
-            reply.connection.outbox.room().await;
-            services.node.require_sound()?;
-            reply.send(Response::next_part(&mut record));
-        }
-    }
-    Ok(())
-}
 
 /// Sends the proofs that take a lane's receiver on from `cursor`, and returns why it had to stop.
 pub async fn proofs(

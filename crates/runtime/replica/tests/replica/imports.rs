@@ -22,6 +22,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("monitor", &["execute", "node"]),
     ("serve", &["execute", "node", "peers", "records", "lead", "sign", "notices"]),
     ("standby", &["execute", "monitor"]),
+    ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     (
         "routes",
         &["execute", "node", "peers", "attest", "credits", "records", "lead", "sign", "serve"],

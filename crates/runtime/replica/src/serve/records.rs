@@ -1,0 +1,79 @@
+//! Streams of records and of summaries. Each goes as fast as its reader.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use wire::stream::Response;
+use wire::{Refusal, Stamp};
+
+use super::{Reply, Server};
+use crate::execute::Head;
+use crate::records::{Archive, Bookmark, SummaryBookmark};
+
+pub struct Sender {
+    server: Arc<dyn Server>,
+    archive: Arc<Archive>,
+    reply: Reply,
+}
+
+impl Sender {
+    pub fn new(server: Arc<dyn Server>, archive: Arc<Archive>, reply: Reply) -> Self {
+        Self { server, archive, reply }
+    }
+
+    /// Sends the record of every block above `after`, and returns why it had to stop.
+    pub async fn records(self, after: u64) -> Refusal {
+        let mut bookmark = Bookmark::new(after);
+        let Err(refusal): Result<Infallible, _> = async {
+            self.server.require_sound()?;
+            loop {
+                self.send(self.archive.read(&mut bookmark).await?).await?;
+            }
+        }
+        .await;
+        refusal
+    }
+
+    /// The same for a history, which gets summaries where records are gone. It must know of the same
+    /// restores as this server, or block `after` may not be the same block to both.
+    pub async fn summaries(self, after: u64, restored: Option<Stamp>) -> Refusal {
+        let (mut bookmark, mut heads) = (SummaryBookmark::new(after), self.server.head().clone());
+        let last_restore = |head: &Head| head.restores.last().map(|restore| restore.stamp);
+        let differs =
+            |head: &Option<Head>| head.as_ref().is_some_and(|it| last_restore(it) != restored);
+        let Err(refusal): Result<Infallible, _> = async {
+            self.server.require_sound()?;
+            loop {
+                let read = tokio::select! {
+                    biased;
+                    _ = heads.wait_for(differs) => Ok(vec![]),
+                    read = self.archive.read_summaries(&mut bookmark) => read,
+                };
+                // A block's head is published before its record, so none of a later restore slips by.
+                if let Some(head) = heads.borrow().as_ref().filter(|it| last_restore(it) != restored)
+                {
+                    if last_restore(head) > restored {
+                        self.reply.send(Response::Restores(head.restores.clone()));
+                    }
+                    return Err(Refusal::unavailable("this server's last restore is another"));
+                }
+                self.send(read?).await?;
+            }
+        }
+        .await;
+        refusal
+    }
+
+    /// Sends large records in parts, so that none is too large for a frame or for an outbox.
+    async fn send(&self, records: Vec<Bytes>) -> Result<(), Refusal> {
+        for mut record in records {
+            while !record.is_empty() {
+                self.reply.connection.outbox.room().await;
+                self.server.require_sound()?;
+                self.reply.send(Response::next_part(&mut record));
+            }
+        }
+        Ok(())
+    }
+}
