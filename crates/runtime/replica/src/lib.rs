@@ -37,6 +37,7 @@ pub mod observer;
 mod peers;
 mod pulls;
 mod records;
+mod reports;
 mod routes;
 mod run;
 mod serve;

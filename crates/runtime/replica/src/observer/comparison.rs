@@ -43,7 +43,8 @@ impl Comparison {
 
     pub fn add(&mut self, seat: Option<usize>, fingerprint: Fingerprint) -> Option<Verdict> {
         let Fingerprint { block, subject, hash } = fingerprint;
-        let (key, hashes) = ((block, subject), seat.map_or(&mut self.own, |it| &mut self.seats[it]));
+        let (key, hashes) =
+            ((block, subject), seat.map_or(&mut self.own, |it| &mut self.seats[it]));
         hashes.insert(key, hash);
         if hashes.len() > WAITING_MAX {
             hashes.pop_first();

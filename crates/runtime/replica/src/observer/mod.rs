@@ -125,7 +125,9 @@ async fn start<R: Rules>(
         observer: observer.clone(),
     });
     let listening = Listening::new(&host, config, &own.client_address, observer.metrics.clone());
-    tasks.spawn(listen(clients, listening, move |accepted| session::run(accepted, services.clone())));
+    tasks.spawn(listen(clients, listening, move |accepted| {
+        session::run(accepted, services.clone())
+    }));
     tasks.spawn(machine.keep_restored_state(config));
     tasks.spawn(archive.clone().keep());
     tasks.spawn(filler::run(observer.clone(), archive.clone(), ledger.clone()));

@@ -125,7 +125,8 @@ impl Archive {
 
     /// What is left of `gap` around the start of `blocks`.
     fn rest_of(&self, gap: Gap, blocks: Blocks) -> Option<Blocks> {
-        let is_alike = |it: &Gap| (it.is_of_summaries, it.loads) == (gap.is_of_summaries, gap.loads);
+        let is_alike =
+            |it: &Gap| (it.is_of_summaries, it.loads) == (gap.is_of_summaries, gap.loads);
         let mut gaps = self.gaps().into_iter().filter(is_alike).map(|it| it.blocks);
         gaps.find(|it| (it.after..it.last).contains(&blocks.after))
     }

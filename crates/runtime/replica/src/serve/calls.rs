@@ -43,7 +43,11 @@ impl Calls {
     }
 
     /// Runs a stream until it is refused, unsubscribed, or loses its connection.
-    pub fn stream(&mut self, reply: &Reply, stream: impl Future<Output = Refusal> + Send + 'static) {
+    pub fn stream(
+        &mut self,
+        reply: &Reply,
+        stream: impl Future<Output = Refusal> + Send + 'static,
+    ) {
         self.streams.retain(|_, stream| !stream.is_finished());
         if self.streams.contains_key(&reply.call) {
             return reply.refuse(Refusal::invalid("a subscription already has this call's id"));

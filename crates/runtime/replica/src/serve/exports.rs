@@ -86,7 +86,8 @@ async fn send_pages(
     reserved: &Reserved,
 ) -> Result<(), Refusal> {
     let server = &exports.server;
-    if matches!(wanted, Wanted::Answers { from } if from.since(server.likely_stamp()) > NOTICE_MAX) {
+    if matches!(wanted, Wanted::Answers { from } if from.since(server.likely_stamp()) > NOTICE_MAX)
+    {
         return Err(Refusal::out_of_range("stamp"));
     }
     if let Wanted::Answers { from } = wanted {

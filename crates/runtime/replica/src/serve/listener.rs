@@ -12,15 +12,15 @@ use client::overtaking::ShedOrders;
 use host::frame::FrameReader;
 use host::tls::Identity;
 use host::{Host, Listener, Stream, Throttle};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wire::Refusal;
-use tokio::task::JoinSet;
 use wire::stream::{CALL_BYTES_MAX, is_loopback};
 
 use crate::Config;
 use crate::connection::{Connection, Outbox, Reply};
-use crate::metrics::Metrics;
 use crate::limits::*;
+use crate::metrics::Metrics;
 
 /// The rest after a failure to accept, as when file descriptors have run out.
 const ACCEPT_REST: Duration = Duration::from_millis(10);
@@ -121,6 +121,7 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
                             let connection = Arc::new_cyclic(|own| Connection {
                                 id,
                                 caller: caller(&from, own.clone()),
+                                identity: Default::default(),
                                 outbox: Outbox::new(unsent.sibling()),
                                 feeds: feeds.sibling(),
                                 streams: streams.sibling(),
@@ -152,9 +153,12 @@ fn caller(address: &str, connection: Weak<Connection>) -> Caller {
     Caller::new(address, move || connection.upgrade().iter().for_each(|it| it.outbox.cut_off()))
 }
 
-/// Ends the connection that has been silent longest, sparing subscribers while there are others.
+/// Ends the connection that has been silent longest, sparing servers and then subscribers while there
+/// are others.
 fn evict(open: &mut BTreeMap<u64, Arc<Connection>>) {
-    let idlest = open.values().min_by_key(|it| (it.has_subscriptions(), it.heard_at.load(Relaxed)));
+    let idlest = open.values().min_by_key(|it| {
+        (it.identity.get().is_some(), it.has_subscriptions(), it.heard_at.load(Relaxed))
+    });
     if let Some(connection) = idlest.map(|it| it.id).and_then(|id| open.remove(&id)) {
         connection.outbox.cut_off();
     }

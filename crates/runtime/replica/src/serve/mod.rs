@@ -14,6 +14,7 @@ mod recent;
 pub mod records;
 mod revocations;
 mod server;
+mod servers;
 mod session;
 mod streams;
 mod subscribers;

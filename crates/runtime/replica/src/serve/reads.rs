@@ -20,9 +20,9 @@ use wire::{
     BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, Topic, View,
 };
 
-use super::{Reply, Server};
 use super::feeds::FeedNews;
 use super::subscribers::Subscriber;
+use super::{Reply, Server};
 use crate::execute::{LiveState, Reader};
 use crate::metrics::Stage;
 use crate::node::Node;
@@ -132,7 +132,12 @@ impl Reads {
 }
 
 /// Starts the tasks behind a replica's queries and snapshots.
-pub fn start_reads(node: &Arc<Node>, reader: Reader, to_feeds: UnboundedSender<FeedNews>, tasks: &mut JoinSet<()>) -> Reads {
+pub fn start_reads(
+    node: &Arc<Node>,
+    reader: Reader,
+    to_feeds: UnboundedSender<FeedNews>,
+    tasks: &mut JoinSet<()>,
+) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
     let reads = Reads { linearizable, ..start_desk(node.clone(), reader, to_feeds.clone(), tasks) };
     tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone(), to_feeds));
@@ -140,7 +145,12 @@ pub fn start_reads(node: &Arc<Node>, reader: Reader, to_feeds: UnboundedSender<F
 }
 
 /// The same for a server that takes no linearizable reads.
-pub fn start_desk(server: Arc<dyn Server>, reader: Reader, to_feeds: UnboundedSender<FeedNews>, tasks: &mut JoinSet<()>) -> Reads {
+pub fn start_desk(
+    server: Arc<dyn Server>,
+    reader: Reader,
+    to_feeds: UnboundedSender<FeedNews>,
+    tasks: &mut JoinSet<()>,
+) -> Reads {
     let (committed, for_desk) = mpsc::unbounded_channel();
     let (after_block, for_blocks) = mpsc::unbounded_channel();
     tasks.spawn(await_blocks(server.clone(), for_blocks, committed.clone()));
@@ -297,7 +307,11 @@ impl Desk {
     }
 }
 
-fn send(server: &dyn Server, answered: impl Iterator<Item = Ready>, feeds: &UnboundedSender<FeedNews>) {
+fn send(
+    server: &dyn Server,
+    answered: impl Iterator<Item = Ready>,
+    feeds: &UnboundedSender<FeedNews>,
+) {
     let mut started = vec![];
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         let (at, answer) = match answer {

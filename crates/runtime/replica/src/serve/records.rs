@@ -51,7 +51,8 @@ impl Sender {
                     read = self.archive.read_summaries(&mut bookmark) => read,
                 };
                 // A block's head is published before its record, so none of a later restore slips by.
-                if let Some(head) = heads.borrow().as_ref().filter(|it| last_restore(it) != restored)
+                if let Some(head) =
+                    heads.borrow().as_ref().filter(|it| last_restore(it) != restored)
                 {
                     if last_restore(head) > restored {
                         self.reply.send(Response::Restores(head.restores.clone()));

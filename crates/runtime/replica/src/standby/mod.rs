@@ -24,8 +24,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use wire::{BlockInfo, Deployment, Key, LedgerId, LogEntry, Refusal, SecretKey, Stamp};
 
-use self::folder::Folder;
 pub(crate) use self::executor::{config_for_execution, outputs};
+use self::folder::Folder;
 pub(crate) use self::metrics::Metrics;
 use self::source::Source;
 use crate::execute::{Machine, Outputs};
