@@ -82,7 +82,7 @@ impl Cluster {
         Ok(Self::new(Site::open(folder)?, program, lock(folder)?))
     }
 
-    /// Gives each ledger that has none this many observers, which begin with a replica's records.
+    /// Gives each ledger that has none this many observers.
     pub fn add_observers(&mut self, count: usize) -> Result<()> {
         self.site.list_observers(count)
     }

@@ -99,7 +99,9 @@ impl Shelf {
             // A file that cannot be read is left as it is, like a damaged one.
             let sound = end_by(&*file, newest.size, last).ok().flatten();
             let (number, end) = sound.unwrap_or((newest.after, 0));
-            if number < last && newest.size > end.max(START) {
+            // Summaries leave empty blocks out, so a sound record may follow although `last` has none.
+            let is_sound_after = || segment::read(&*file, end.max(START), newest.size, 0).is_ok();
+            if number < last && newest.size > end.max(START) && !is_sound_after() {
                 tracing::warn!(
                     file = segment::name(newest.after),
                     "the records after block {number} are damaged or of a later format, \
@@ -167,6 +169,30 @@ impl Shelf {
         self.folder.rename(DRAFT, &segment::name(blocks.after))?;
         self.place(Segment { after: blocks.after, size });
         self.folder.sync()
+    }
+
+    /// Marks what cannot be read of the file that should have the record after `block`. A file that is
+    /// damaged from its start stays until there is another to put in its place.
+    pub fn examine(&mut self, block: u64) -> io::Result<()> {
+        let following = self.segments.partition_point(|it| it.after <= block);
+        let Some(place) = following.checked_sub(1) else { return Ok(()) };
+        let Segment { after, size } = self.segments[place];
+        let number = match self.folder.open(&segment::name(after)) {
+            Err(error) if error.kind() == NotFound => self.mark_gap(after).map(|()| after)?,
+            file => end_by(&*file?, size, u64::MAX)?.map_or(after, |(number, _)| number),
+        };
+        if number >= self.segments.get(following).map_or(self.last, |next| next.after) {
+            return Ok(());
+        }
+        if following == self.segments.len() {
+            self.sync()?;
+            self.appending = None;
+        }
+        if number > after {
+            return self.mark_gap(number);
+        }
+        self.segments[place].size = 0;
+        Ok(())
     }
 
     fn mark_gap(&mut self, after: u64) -> io::Result<()> {

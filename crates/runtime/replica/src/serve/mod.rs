@@ -1,31 +1,25 @@
 //! Serves the binary stream of [`wire::stream`].
 
 mod calls;
-mod catch_up;
 mod deliveries;
 mod evidence;
 mod exports;
-mod feeds;
+pub mod feeds;
 mod forwarding;
 mod listener;
 mod log;
 mod reads;
-mod recent;
 pub mod records;
 mod revocations;
 mod server;
 mod servers;
 mod session;
 mod streams;
-mod subscribers;
 
 use std::sync::Arc;
 
-use tokio::sync::mpsc::UnboundedSender;
-
 pub use calls::Calls;
 pub use exports::{Exports, Reserved, export};
-pub use feeds::{FeedNews, run as run_feeds};
 pub use forwarding::Forwarding;
 pub use listener::{Accepted, Listening, listen};
 pub use reads::{Reads, start_desk, start_reads};
@@ -44,7 +38,7 @@ pub struct Services {
     pub lead: lead::Entrance,
     pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
-    pub feeds: UnboundedSender<FeedNews>,
+    pub feeds: feeds::Entrance,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,

@@ -17,11 +17,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use wire::stream::{Consistency, Response};
 use wire::{
-    BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, Topic, View,
+    BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, View,
 };
 
-use super::feeds::FeedNews;
-use super::subscribers::Subscriber;
 use super::{Reply, Server};
 use crate::execute::{LiveState, Reader};
 use crate::metrics::Stage;
@@ -39,6 +37,8 @@ const BLOCK_WAIT_MAX: Duration = Duration::from_secs(2);
 /// By connection.
 type Waiting = Turns<u64, Fifo<Read>>;
 
+type Viewed = Result<(BlockInfo, View), Refusal>;
+
 struct Read {
     reply: Reply,
     query: Query,
@@ -50,10 +50,8 @@ enum Purpose {
     Query,
     /// Its answer or refusal is signed for this question.
     Signed(Box<Question>),
-    /// It starts a feed of this topic, with this sequence number.
-    Snapshot(Topic, u64),
-    /// It ends a resumed feed if it is refused, and otherwise sends nothing.
-    Check,
+    /// Its answer or refusal goes to this function, and not to the connection.
+    HandOver(Box<dyn FnOnce(Viewed) + Send>),
     /// Its answer goes out under this replica's signature.
     Outcome,
     /// So does this one's.
@@ -113,48 +111,33 @@ impl Reads {
         _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
     }
 
-    /// Sends a feed's snapshot, and then reports to the feeds' task.
-    pub fn snapshot(
+    /// Gives the answer to `then`, on the thread that finishes answers, unless the connection has ended.
+    pub fn hand_over(
         &self,
         reply: Reply,
-        query: Query,
-        (topic, sequence): (Topic, u64),
+        (query, how): (Query, Consistency),
         turn: OwnedSemaphorePermit,
+        then: impl FnOnce(Viewed) + Send + 'static,
     ) {
-        let purpose = Purpose::Snapshot(topic, sequence);
-        _ = self.linearizable.send(Read { reply, query, purpose, _turn: turn });
-    }
-
-    /// Ends a resumed feed if `query` is refused, as its snapshot would have been.
-    pub fn check(&self, reply: Reply, query: Query, turn: OwnedSemaphorePermit) {
-        _ = self.committed.send(Read { reply, query, purpose: Purpose::Check, _turn: turn });
+        let purpose = Purpose::HandOver(Box::new(then));
+        _ = self.queue(how).send(Read { reply, query, purpose, _turn: turn });
     }
 }
 
 /// Starts the tasks behind a replica's queries and snapshots.
-pub fn start_reads(
-    node: &Arc<Node>,
-    reader: Reader,
-    to_feeds: UnboundedSender<FeedNews>,
-    tasks: &mut JoinSet<()>,
-) -> Reads {
+pub fn start_reads(node: &Arc<Node>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
-    let reads = Reads { linearizable, ..start_desk(node.clone(), reader, to_feeds.clone(), tasks) };
-    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone(), to_feeds));
+    let reads = Reads { linearizable, ..start_desk(node.clone(), reader, tasks) };
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone()));
     reads
 }
 
 /// The same for a server that takes no linearizable reads.
-pub fn start_desk(
-    server: Arc<dyn Server>,
-    reader: Reader,
-    to_feeds: UnboundedSender<FeedNews>,
-    tasks: &mut JoinSet<()>,
-) -> Reads {
+pub fn start_desk(server: Arc<dyn Server>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
     let (committed, for_desk) = mpsc::unbounded_channel();
     let (after_block, for_blocks) = mpsc::unbounded_channel();
     tasks.spawn(await_blocks(server.clone(), for_blocks, committed.clone()));
-    tasks.spawn(answer_in_turn(server, reader, for_desk, to_feeds));
+    tasks.spawn(answer_in_turn(server, reader, for_desk));
     Reads { linearizable: mpsc::unbounded_channel().0, committed, after_block }
 }
 
@@ -197,7 +180,6 @@ async fn pass_barriers(
     node: Arc<Node>,
     mut reads: UnboundedReceiver<Read>,
     desk: UnboundedSender<Read>,
-    feeds: UnboundedSender<FeedNews>,
 ) {
     let mut batch = vec![];
     while reads.recv_many(&mut batch, usize::MAX).await > 0 {
@@ -205,7 +187,7 @@ async fn pass_barriers(
         for read in std::mem::take(&mut batch) {
             match &passed {
                 Ok(()) => _ = desk.send(read),
-                Err(refusal) => read.refuse(refusal.clone(), &feeds),
+                Err(refusal) => read.refuse(refusal.clone()),
             }
         }
     }
@@ -215,9 +197,8 @@ async fn answer_in_turn(
     server: Arc<dyn Server>,
     reader: Reader,
     mut reads: UnboundedReceiver<Read>,
-    feeds: UnboundedSender<FeedNews>,
 ) {
-    let (worker, unsent) = (server.host().worker("query", feeds), Arc::<Mutex<Unsent>>::default());
+    let (worker, unsent) = (server.host().worker("query", ()), Arc::<Mutex<Unsent>>::default());
     let (mut desk, mut arrived) = (Desk::default(), vec![]);
     loop {
         if (desk.is_idle() || !reads.is_empty())
@@ -237,7 +218,7 @@ async fn answer_in_turn(
                     unsent.lock().push((read.reply.connection.id, ()), (read, answer), 1);
                 }
                 let next = std::iter::from_fn(move || Some(unsent.lock().pop()?.0));
-                worker.submit(move |feeds| send(&*server, next.take(count), feeds));
+                worker.submit(move |()| send(&*server, next.take(count)));
                 desk
             })
             .await;
@@ -307,29 +288,23 @@ impl Desk {
     }
 }
 
-fn send(
-    server: &dyn Server,
-    answered: impl Iterator<Item = Ready>,
-    feeds: &UnboundedSender<FeedNews>,
-) {
-    let mut started = vec![];
+fn send(server: &dyn Server, answered: impl Iterator<Item = Ready>) {
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         let (at, answer) = match answer {
             Ok((at, answer)) => (at, answer()),
             Err(refusal) => {
-                read.refuse(refusal, feeds);
+                read.refuse(refusal);
                 continue;
             }
         };
         match (answer, &read.purpose) {
             // A gateway must see this one, to turn to another replica.
-            (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal, feeds),
+            (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal),
             (answer, Purpose::Signed(question)) => {
                 let (origin, key) = (server.config().origin(), &server.config().identity);
                 read.reply.send(Response::SignedAnswer(question.answer(origin, at, answer, key)));
             }
-            (Err(refusal), _) => read.refuse(refusal, feeds),
-            (Ok(_), Purpose::Check) => {}
+            (Err(refusal), _) => read.refuse(refusal),
             (Ok(view), Purpose::Query) => read.reply.send(Response::View { at, view }),
             (Ok(view), Purpose::Outcome) => {
                 let (Query::Outcome { command }, View::Outcome(receipt)) = (read.query, view)
@@ -350,24 +325,20 @@ fn send(
                 read.reply
                     .send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
             }
-            (Ok(view), &Purpose::Snapshot(topic, sequence)) => {
-                read.reply.send(Response::Snapshot { sequence, at, view });
-                started.push((topic, Subscriber { reply: read.reply, sequence, seen: at.number }));
+            (Ok(view), Purpose::HandOver(_)) => {
+                if let Purpose::HandOver(then) = read.purpose {
+                    then(Ok((at, view)));
+                }
             }
         }
-    }
-    if !started.is_empty() {
-        _ = feeds.send(FeedNews::Started(started));
     }
 }
 
 impl Read {
-    fn refuse(self, refusal: Refusal, feeds: &UnboundedSender<FeedNews>) {
+    fn refuse(self, refusal: Refusal) {
         match self.purpose {
-            Purpose::Query | Purpose::Signed(_) | Purpose::Outcome | Purpose::Revoked => {
-                self.reply.refuse(refusal)
-            }
-            _ => _ = feeds.send(FeedNews::Refused(self.reply, refusal)),
+            Purpose::HandOver(then) => then(Err(refusal)),
+            _ => self.reply.refuse(refusal),
         }
     }
 }

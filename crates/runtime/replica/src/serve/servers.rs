@@ -34,7 +34,6 @@ impl Services {
     }
 
     /// Refuses a caller that is not, or no longer, a listed feed server.
-    #[allow(dead_code)]
     pub(super) fn require_feed_server(&self, connection: &Connection) -> Result<(), Refusal> {
         let listed = self.node.config.servers();
         let is_listed = connection.identity.get().is_some_and(|it| listed.has_feed_server(*it));
@@ -53,6 +52,7 @@ impl Services {
         };
         Refusal::unless_within("ranges", kept.records.len(), KEPT_RANGES_MAX)?;
         self.node.reports.hear(*observer, Report { kept, heard_at: self.node.now() }, &listed);
+        self.node.hold_log_for_observers();
         Ok(Response::Accepted)
     }
 }

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Overflow};
-use consensus::standby::Fault;
-use consensus::{Member, Position, Status};
+use client::{Client, Connection, Overflow};
+use consensus::standby::{Fault, Mirror};
+use consensus::{Member, Position, Status, has_skipped};
 use host::Host;
 use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEYS, Refusal, Span, Stamp};
+use wire::{KEYS, Refusal, Role, Span, Stamp};
 
 use super::{Copy, Metrics, position_of};
 use crate::config::{Config, member};
@@ -59,6 +59,8 @@ pub struct Source {
     metrics: Arc<Metrics>,
     /// The first that a new copy asks for. It takes the next if no replica has that.
     first_seed: Seed,
+    /// The last entry of the last copy that was given up.
+    reached: Option<Position>,
     /// The founders and their state.
     founding: Option<([Member; KEYS], Vec<u8>)>,
 }
@@ -80,6 +82,7 @@ impl Source {
             status,
             metrics,
             first_seed: Seed::Newest,
+            reached: None,
             founding: None,
         })
     }
@@ -94,16 +97,12 @@ impl Source {
         self.first_seed = if self.founding.is_some() { Seed::Founding } else { Seed::Base };
     }
 
-    /// Leaves the replica whose log led to a wrong state. If none was ever `checked` after the
-    /// founding state, that may have been the cause, so it is not used again.
-    pub fn note_divergence(&mut self, checked: Option<Position>) {
-        if self.first_seed == Seed::Founding && checked.is_some_and(|it| it.index == 0) {
-            self.first_seed = Seed::Base;
-        }
-        self.move_on();
+    /// Notes that a copy has been given up, which had got this far.
+    pub fn note_end(&mut self, last: Option<Position>) {
+        self.reached = last.or(self.reached);
     }
 
-    fn move_on(&mut self) {
+    pub fn move_on(&mut self) {
         self.seat = (self.seat + 1) % KEYS;
         self.ledger.survey_seats();
     }
@@ -144,6 +143,7 @@ impl Source {
                 seed = if seed == Seed::Founding { Seed::Base } else { Seed::Newest };
                 (lacking, self.fruitless) = Default::default();
             } else if is_gone {
+                copy.mirror.drain().await;
                 return Fault::Stuck("no replica's log continues this copy's".into());
             } else if self.fruitless > 0 && self.fruitless.is_multiple_of(KEYS) {
                 sleep(ROUND_GAP).await;
@@ -161,6 +161,14 @@ impl Source {
             Err(_) => return Left::Other("it does not answer, or its peers do not".into()),
         };
         let after = copy.mirror.resume_after().map(|it| (it.term, it.index));
+        let mut earliest = 0;
+        if after.is_none() && seed != Seed::Newest {
+            match timeout(2 * patience, self.earliest_seed(&connection)).await {
+                Ok(Some(index)) if index > 0 && seed == Seed::Founding => return Left::Gone,
+                Ok(Some(index)) => earliest = index,
+                _ => return Left::Other("it is not ready".into()),
+            }
+        }
         let request = match (after, seed) {
             (None, Seed::Founding) => Request::Log { after: Some((0, 0)) },
             (None, Seed::Base) => Request::LogFromBase,
@@ -188,6 +196,9 @@ impl Source {
                 Ok(_) => return Left::Other("it hung up".into()),
                 Err(_) => return Left::Other("it is silent".into()),
             };
+            if is_seeding && Mirror::seed_in(&shipment).is_some_and(|it| it.index < earliest) {
+                return Left::Gone;
+            }
             // Loading that state drops all records, so it waits until the log is known to follow it.
             if let Some((founders, state)) = &self.founding
                 && is_seeding
@@ -224,6 +235,15 @@ impl Source {
                 return Left::Other("it is behind, or this machine's clock is ahead".into());
             }
         }
+    }
+
+    /// Loading a state drops the later records, and the log may not make them all again. So a new copy
+    /// begins before the end of the last only if the ledger has been restored since.
+    async fn earliest_seed(&self, replica: &Connection) -> Option<u64> {
+        let Some(reached) = self.reached else { return Some(0) };
+        let Response::Status(status) = replica.call(&Request::Status).await? else { return None };
+        let index = if has_skipped(reached.term, status.term) { 0 } else { reached.index.max(1) };
+        matches!(status.role, Role::Leader | Role::Follower).then_some(index)
     }
 
     fn show_term(&self, copy: &Copy) {

@@ -148,6 +148,8 @@ async fn a_power_cut_at_any_moment_of_an_activation_leaves_all_replicas_with_one
 #[tokio::test(start_paused = true)]
 async fn activation_waits_until_every_replica_has_converted_its_state() {
     let mut group = released(1, HOME).await;
+    // Their conversions would be counted too.
+    group.observers.iter_mut().for_each(crate::group::Observer::kill);
     install(&mut group, 0..KEYS, Version::V6).await;
     let ([_, follower, ..], Signed { command, .. }) =
         (group.ranks().await, proposal(&group, 1).await);
