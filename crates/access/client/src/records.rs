@@ -329,6 +329,9 @@ impl Records {
                 None => self.ledger.connect_to(self.seat()).await,
             };
             let connection = connection.ok()?;
+            if self.observer().is_some() && self.has_missed_restore(&connection).await? {
+                return None;
+            }
             self.rival = self.observers.clone().filter(|it| it.len() > 1).map(|observers| {
                 let watch = earlier_observer(self.ledger.clone(), observers, self.seat());
                 AbortOnDropHandle::new(tokio::spawn(watch))
@@ -347,6 +350,15 @@ impl Records {
             }
         }
         self.subscription.as_mut()?.next().await.map(|(_, response)| response)
+    }
+
+    /// Whether an observer has yet to follow a restore that the known leader has been through. Its last
+    /// blocks may have been given up.
+    async fn has_missed_restore(&self, observer: &Connection) -> Option<bool> {
+        let Access::Replicas(finder, _) = self.ledger.redialer().access() else { return None };
+        let Response::Status(own) = observer.call(&Request::Status).await? else { return None };
+        let term = finder.leader().borrow().as_ref().map(|leader| leader.term);
+        Some(term.is_some_and(|term| Restore::is_between(own.executed.term, term)))
     }
 
     async fn move_on(&mut self) -> Result<()> {

@@ -148,8 +148,6 @@ async fn a_power_cut_at_any_moment_of_an_activation_leaves_all_replicas_with_one
 #[tokio::test(start_paused = true)]
 async fn activation_waits_until_every_replica_has_converted_its_state() {
     let mut group = released(1, HOME).await;
-    // Their conversions would be counted too.
-    group.observers.iter_mut().for_each(crate::group::Observer::kill);
     install(&mut group, 0..KEYS, Version::V6).await;
     let ([_, follower, ..], Signed { command, .. }) =
         (group.ranks().await, proposal(&group, 1).await);
@@ -173,5 +171,6 @@ async fn activation_waits_until_every_replica_has_converted_its_state() {
     install(&mut group, [follower], Version::V6).await;
     assert_activates(&group, &signed).await;
     pass(1_000).await;
-    assert_eq!((PREPARED.get(), UNPREPARED.get()), (2 * KEYS, 0));
+    // Nothing waits for an observer, so it converts only as it executes the activation.
+    assert_eq!((PREPARED.get(), UNPREPARED.get()), (2 * KEYS, group.observers.len()));
 }

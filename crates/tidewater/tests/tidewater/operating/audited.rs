@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::disasters::{Repairing, back_up, destroy_disks, reopen, restore_and_start};
+use super::disasters::{Repairing, back_up, destroy_disks, observers, reopen, restore_and_start};
 use super::*;
 use crate::gateway::web::scrape;
 
@@ -19,6 +19,11 @@ async fn an_audit_checks_all_since_a_restore_and_names_what_it_could_not() {
     }
     back_up(&rig, VENUE).await;
     destroy_disks(&rig, VENUE);
+    rig.cluster.kill_all(observers(VENUE));
+    for observer in observers(VENUE) {
+        fs::remove_dir_all(rig.site().data(observer)).unwrap();
+        rig.cluster.start(observer).unwrap();
+    }
     restore_and_start(&rig, VENUE).await;
     let pause = async || rig.client.venue().risk().await.ok().map(|risk| risk.value.pause);
     becomes(Some(Some(Pause::Restored)), pause).await;
@@ -36,8 +41,9 @@ async fn an_audit_checks_all_since_a_restore_and_names_what_it_could_not() {
     let unchecked = format!("at block {first} was taken as given. What led to it was NOT checked.");
     assert!(rig.shell.text("audit").await.contains(&unchecked));
 
-    let data = |seat| rig.site().data(Process::Replica(VENUE, ReplicaId(seat)));
-    (0..3).for_each(|seat| drop(fs::remove_file(data(seat).join("records/restored-state"))));
+    for server in (0..3).map(|seat| replica(VENUE, seat)).chain(observers(VENUE)) {
+        drop(fs::remove_file(rig.site().data(server).join("records/restored-state")));
+    }
     let report = rig.shell.json("audit").await;
     assert_eq!(report["coverage"]["fills"], 0);
     assert!(report["states"][0]["block"].as_u64().unwrap() > first, "{report}");

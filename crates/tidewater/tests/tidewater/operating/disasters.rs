@@ -16,6 +16,10 @@ fn cut_power(rig: &Rig, ledger: LedgerId) {
     }
 }
 
+pub fn observers(ledger: LedgerId) -> [Process; 2] {
+    [0, 1].map(|index| Process::Observer(ledger, index))
+}
+
 pub fn destroy_disks(rig: &Rig, ledger: LedgerId) {
     cut_power(rig, ledger);
     (0..5).for_each(|seat| fs::remove_dir_all(rig.site().data(replica(ledger, seat))).unwrap());

@@ -320,7 +320,9 @@ async fn a_history_has_a_gap_at_a_retired_ledgers_end_only_if_the_venue_has_proo
     rig.cluster.kill(RELAY);
     store_newest().await;
     rig.cluster.stop([GATEWAY]).await;
-    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    rig.cluster.kill_all(
+        (0..5).map(|seat| replica(SALTMARSH, seat)).chain(super::disasters::observers(SALTMARSH)),
+    );
 
     // How many gaps the status names, and a list from that time on.
     let gaps = async |from: Stamp| {
@@ -446,7 +448,9 @@ async fn a_history_that_missed_what_a_retired_ledger_never_proved_says_how_far_i
     let owner = SecretKey::from_phrase("ann").public();
     rig.funded("ann", 7).await;
     let missed = rig.ledger(SALTMARSH).overview().await.unwrap().at.stamp;
-    rig.cluster.kill_all((0..5).map(|seat| replica(SALTMARSH, seat)));
+    rig.cluster.kill_all(
+        (0..5).map(|seat| replica(SALTMARSH, seat)).chain(super::disasters::observers(SALTMARSH)),
+    );
     start_gateway(&rig).await;
     becomes(true, async || status().await["state"] == "ended").await;
     let until = Stamp(status().await["complete_until"].as_u64().unwrap());

@@ -89,6 +89,8 @@ async fn an_observer_whose_effects_differ_drops_those_records_and_is_seeded_agai
     let mut group = Group::start(&World::new(2), HOME, options).await;
     pass(10_500).await;
     group.observers[0].kill();
+    // Effects are hashed only for whole seconds after the snapshot.
+    pass(2_000).await;
     let block = group.run(&alice(), add(alice().public(), 1)).await.block;
     pass(100).await;
     let records = group.records().await;
