@@ -11,17 +11,20 @@ async fn an_audit_checks_all_since_a_restore_and_names_what_it_could_not() {
     let rig = Rig::start().await;
     let ((ann, _), (bob, _)) = (rig.margined("ann", 500).await, rig.margined("bob", 500).await);
     trade(&ann, &bob, limit(Side::Buy, 10, 100)).await;
-    // A restore makes the records again only from its backup's snapshot on.
-    let client::At { at, value } = rig.client.venue().overview().await.unwrap();
-    for replica in &value.replicas {
-        let index = || scrape(&replica.metrics_address, "snapshot_index");
-        becomes(true, async || index().await > Some(at.number as f64)).await;
+    // Observers that lose their records make them again only from their snapshots on.
+    let at = rig.client.venue().overview().await.unwrap().at;
+    let replicas = rig.site().deployment().ledgers[0].replicas.clone();
+    let listed = rig.site().deployment().servers_of(VENUE).observers;
+    let snapshots = (replicas.iter().map(|it| (&it.metrics_address, "snapshot_index")))
+        .chain(listed.iter().map(|it| (&it.metrics_address, "standby_checked_block")));
+    for (address, metric) in snapshots {
+        becomes(true, async || scrape(address, metric).await > Some(at.number as f64)).await;
     }
+    rig.cluster.kill_all(observers(VENUE));
     back_up(&rig, VENUE).await;
     destroy_disks(&rig, VENUE);
-    rig.cluster.kill_all(observers(VENUE));
     for observer in observers(VENUE) {
-        fs::remove_dir_all(rig.site().data(observer)).unwrap();
+        fs::remove_dir_all(rig.site().data(observer).join("records")).unwrap();
         rig.cluster.start(observer).unwrap();
     }
     restore_and_start(&rig, VENUE).await;

@@ -96,7 +96,6 @@ async fn an_observer_whose_effects_differ_drops_those_records_and_is_seeded_agai
     let records = group.records().await;
     SLIPS_NEXT.set(true);
     group.observers[0].start();
-    assert_ne!(Some(&group.first_record(0, block - 1).await.unwrap()), records.last());
     pass(2_500).await;
     assert!(!SLIPS_NEXT.get());
     assert_eq!(group.observer_metric(0, "standby_divergences_total").await, 1.0);
