@@ -164,6 +164,12 @@ impl Mirror {
         Some(decode::<Shipment>(shipment).ok()?.manifest?.header.last.into())
     }
 
+    /// The first block in a `shipment`, if it has any.
+    pub fn first_block_in(shipment: &[u8]) -> Option<bytes::Bytes> {
+        let entries = decode::<Shipment>(shipment).ok()?.entries.into_iter();
+        entries.flat_map(Entry::try_from).find_map(|it| crate::Entry::from(it).block)
+    }
+
     /// Waits until all of its log has gone to the state machine, if every block is to be executed.
     pub async fn drain(&self) {
         if let Some(last) = self.last().filter(|_| self.when_behind == WhenBehind::Wait) {

@@ -12,7 +12,7 @@ use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEYS, Refusal, Role, Span, Stamp};
+use wire::{KEYS, LogEntry, Refusal, Role, Span, Stamp, Version};
 
 use super::{Copy, Metrics, position_of};
 use crate::config::{Config, member};
@@ -45,6 +45,33 @@ enum Left {
     Gone,
     Other(String),
     Fault(Fault),
+}
+
+impl Left {
+    /// Why a stream of the log ended with this `answer`.
+    fn after(answer: Option<(u64, Response)>) -> Self {
+        match answer {
+            Some((_, Response::Refused(Refusal::RecordsGone { .. }))) => Self::Gone,
+            Some((_, Response::Refused(refusal))) => Self::Other(refusal.to_string()),
+            _ => Self::Other("it hung up".into()),
+        }
+    }
+}
+
+/// The version of the ledger's first block.
+async fn first_version(replica: &Connection) -> Result<Version, Left> {
+    let mut shipments = replica.subscribe(0, &Request::Log { after: Some((0, 0)) }, Overflow::Wait);
+    loop {
+        let answer = shipments.next().await;
+        let Some((_, Response::Log { shipment, .. })) = answer else {
+            return Err(Left::after(answer));
+        };
+        if let Some(bytes) = Mirror::first_block_in(&shipment) {
+            return LogEntry::read(bytes)
+                .map(|it| it.1.version)
+                .map_err(|it| Left::Other(it.to_string()));
+        }
+    }
 }
 
 pub struct Source {
@@ -169,6 +196,15 @@ impl Source {
                 _ => return Left::Other("it is not ready".into()),
             }
         }
+        if after.is_none() && seed == Seed::Founding {
+            match timeout(2 * patience, first_version(&connection)).await {
+                // The first release founded another state, which its deployment file does not show.
+                Ok(Ok(Version::V1)) => return Left::Gone,
+                Ok(Ok(_)) => {}
+                Ok(Err(left)) => return left,
+                Err(_) => return Left::Other("it is silent".into()),
+            }
+        }
         let request = match (after, seed) {
             (None, Seed::Founding) => Request::Log { after: Some((0, 0)) },
             (None, Seed::Base) => Request::LogFromBase,
@@ -183,17 +219,13 @@ impl Source {
             let is_seeding = copy.mirror.last().is_none();
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
                 Ok(Some((_, Response::Log { shipment, newest }))) => (shipment, newest),
-                Ok(Some((_, Response::Refused(Refusal::RecordsGone { .. })))) => return Left::Gone,
                 // Release 0.4.0 keeps no base.
                 Ok(Some((_, Response::Refused(refusal))))
                     if lacks_base(matches!(refusal, Refusal::Malformed { .. })) =>
                 {
                     return Left::Gone;
                 }
-                Ok(Some((_, Response::Refused(refusal)))) => {
-                    return Left::Other(refusal.to_string());
-                }
-                Ok(_) => return Left::Other("it hung up".into()),
+                Ok(other) => return Left::after(other),
                 Err(_) => return Left::Other("it is silent".into()),
             };
             if is_seeding && Mirror::seed_in(&shipment).is_some_and(|it| it.index < earliest) {
