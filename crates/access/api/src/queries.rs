@@ -44,6 +44,8 @@ pub fn routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(supply))
         .routes(routes!(minimum_balance))
         .routes(routes!(overtime))
+        .routes(routes!(gate))
+        .routes(routes!(gate_backlog))
         .routes(routes!(handovers))
         .routes(routes!(last_repair))
 }
@@ -93,6 +95,18 @@ struct AfterKey {
     /// The last key of the page before. A page holds at most 1,000.
     after: Option<Key>,
 }
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct OfOwner {
+    /// Give only what names this account.
+    owner: Option<Key>,
+}
+
+/// It is `null` if the ledger has no gate.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only names a schema")]
+struct GateIfAny(Option<GateView>);
 
 /// In ascending order.
 #[derive(ToSchema)]
@@ -288,6 +302,26 @@ async fn minimum_balance(
     responses((status = OK, body = Read<Overtime>)))]
 async fn overtime(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
     reader.ask(ledger, Query::Overtime { ledger }).await
+}
+
+/// A collateral ledger's gate: its terms, its cursor, its totals and the slots that wait to be paid
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/gate",
+    params(("ledger" = String, Path, description = "Its id or its name"), Freshness),
+    responses((status = OK, body = Read<GateIfAny>)))]
+async fn gate(reader: Reader, LedgerPath(ledger): LedgerPath) -> Rendered {
+    reader.ask(ledger, Query::Gate).await
+}
+
+/// What waits at a gate: redemptions with no slot yet, parked deposits and debts
+#[utoipa::path(get, path = "/v1/ledgers/{ledger}/gate/backlog",
+    params(("ledger" = String, Path, description = "Its id or its name"), OfOwner, Freshness),
+    responses((status = OK, body = Read<GateBacklog>)))]
+async fn gate_backlog(
+    reader: Reader,
+    LedgerPath(ledger): LedgerPath,
+    Params(OfOwner { owner }): Params<OfOwner>,
+) -> Rendered {
+    reader.ask(ledger, Query::GateBacklog { owner }).await
 }
 
 /// The signed checkpoints that handed a ledger's keys over, oldest first

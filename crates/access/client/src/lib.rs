@@ -30,6 +30,7 @@ pub mod export;
 mod feed;
 mod feeds;
 mod finder;
+mod gate;
 mod key_memory;
 mod lanes;
 mod lateness;

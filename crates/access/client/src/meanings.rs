@@ -93,6 +93,8 @@ fn for_each_number(action: &Action, mut visit: impl FnMut(Number)) {
         | Action::Transfer { asset, .. }
         | Action::Lock { asset, .. }
         | Action::FundPool { asset, .. }
+        | Action::Redeem { asset, .. }
+        | Action::Cover { asset, .. }
         | Action::Payout { asset, .. }
         | Action::ApproveKeeper { asset, terms: Some(_) }
         | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
@@ -104,6 +106,13 @@ fn for_each_number(action: &Action, mut visit: impl FnMut(Number)) {
                 | Instruction::CancelAll { market: Some(market) } = instruction
                 {
                     visit(Number::Market(*market));
+                }
+            }
+        }
+        Action::Attest { report } => {
+            for item in &report.items {
+                if let GateItem::Deposit { asset, .. } = item {
+                    visit(Number::Asset(*asset));
                 }
             }
         }

@@ -98,6 +98,10 @@ impl Ledger {
         holdings(owner: Key): Holdings -> Holdings(Holdings);
         /// Collateral ledger: where each asset's supply is.
         supply(): Supply -> Supply(Vec<Supply>);
+        /// Collateral ledger, from version 6: its gate, if it has one.
+        gate(): Gate -> Gate(Option<Box<GateView>>);
+        /// Collateral ledger, from version 6: what waits at its gate, or only what names `owner`.
+        gate_backlog(owner: Option<Key>): GateBacklog -> GateBacklog(GateBacklog);
         /// Collateral ledger: a page of every live lien. The first is `from` 0.
         liens(from: u64): Liens -> Liens(LienScan);
         /// Venue: a page of every account's claims. The first is `from` 0.

@@ -25,7 +25,7 @@ pub struct Placed {
     pub open: Size,
 }
 
-const UNEXPECTED: Error = Error::Protocol { expected: "the result of this action" };
+pub(crate) const UNEXPECTED: Error = Error::Protocol { expected: "the result of this action" };
 
 /// What a release freed, and what it seized first for what the account owed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +72,8 @@ impl Trader {
             | Action::Transfer { asset, .. }
             | Action::Lock { asset, .. }
             | Action::FundPool { asset, .. }
+            | Action::Redeem { asset, .. }
+            | Action::Cover { asset, .. }
             | Action::ApproveKeeper { asset, .. }
             | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
             | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
@@ -110,7 +112,7 @@ impl Trader {
         Ok(Refusal::unless(self.key.public().owns(&account), cause)?)
     }
 
-    async fn execute_as_owner(&self, action: Action) -> Result<Done> {
+    pub(crate) async fn execute_as_owner(&self, action: Action) -> Result<Done> {
         self.require_owner()?;
         self.execute(action).await
     }

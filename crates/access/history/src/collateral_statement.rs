@@ -39,6 +39,9 @@ struct Line {
     lien: Option<LienId>,
     counterparty: Option<Key>,
     payout: Option<u64>,
+    /// The number of a deposit or the id of a redemption, and what the outside calls it.
+    number: Option<u64>,
+    reference: Option<String>,
 }
 
 /// What one event did to an asset.
@@ -444,10 +447,21 @@ fn movement(event: Event) -> Option<Movement> {
         Event::Paid { payout, asset, amount, .. } => {
             (asset, amount, [1, 0], None, Line { payout: Some(payout.0), ..of_kind("payout") })
         }
+        Event::Gate { entry } if entry.kind != GateEntryKind::RedemptionIssued => {
+            let GateEntry { kind, asset, amount, free, number, reference, .. } = *entry;
+            let line = Line { number, reference: Some(inert(reference)), ..of_kind(kind.into()) };
+            (asset, amount, [kind.sign(), 0], Some(units(free)), line)
+        }
         _ => return None,
     };
     let [free, locked] = [free, locked].map(|sign| Usd(sign * amount.wide()));
     Some(Movement { asset, free, locked, free_after, line })
+}
+
+/// Strangers choose references. A terminal must not obey one, nor a spreadsheet take it for a formula.
+fn inert(reference: String) -> String {
+    let text = reference.replace(char::is_control, " ");
+    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
 }
 
 fn units(amount: Amount) -> Units {

@@ -22,7 +22,7 @@ pub enum Kind {
     Funding,
     Seizure,
     Payout,
-    /// A change to a lien or to the venue's claim on it, or a transfer of free funds.
+    /// A change to a lien or to the venue's claim on it, a transfer of free funds, a deposit or a redemption.
     Lien,
     Breach,
     /// Any other movement of cash, such as a write-down, and what a repair found.
@@ -145,6 +145,7 @@ pub(crate) fn filing(event: &Event) -> Option<(Key, Kind)> {
         Event::Lien { .. }
         | Event::ReleaseRefused { .. }
         | Event::Transfer { .. }
+        | Event::Gate { .. }
         | Event::Claim { .. }
         | Event::LockReturned { .. } => Kind::Lien,
         _ => Kind::Cash,

@@ -89,6 +89,16 @@ impl Money {
         Ok(())
     }
 
+    pub fn gates(&self) -> impl BorshSerialize {
+        Vec::from_iter(self.collateral.iter().map(|it| &it.gate))
+    }
+
+    pub fn read_gates(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        let gates = Vec::deserialize(bytes)?;
+        self.collateral.iter_mut().zip(gates).for_each(|(ledger, gate)| ledger.gate = gate);
+        Ok(())
+    }
+
     pub fn set_overtime_term(&mut self, term: Span) {
         self.collateral.iter_mut().for_each(|it| it.overtime_term = term);
     }

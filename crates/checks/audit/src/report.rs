@@ -117,6 +117,8 @@ checks! {
     UnbackedPayout = P6 "unbacked_payout",
     /// Money or positions appeared or vanished.
     NotConserved = P6 "not_conserved",
+    /// A gate credited, burned or issued something other than its signers and owners called for.
+    WrongGate = P6 "wrong_gate",
     /// A trade did not follow the book, or what its orders asked for.
     WrongMatch = P6 "wrong_match",
     /// Funding was not what the book and the time call for.

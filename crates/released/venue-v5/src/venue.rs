@@ -449,6 +449,7 @@ impl Venue {
             | Action::FundSubAccount { .. }
             | Action::MoveCollateral { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
+            _ => Err(Refusal::WrongLedger),
         }
     }
 }

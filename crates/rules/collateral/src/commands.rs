@@ -32,6 +32,7 @@ impl Collateral {
             Action::Transfer { asset, .. }
             | Action::Lock { asset, .. }
             | Action::FundPool { asset, .. }
+            | Action::Redeem { asset, .. }
             | Action::ApproveKeeper { asset, terms: Some(_) } => Some(asset),
             Action::TopUp { lien, .. }
             | Action::Extend { lien, .. }
@@ -87,6 +88,7 @@ impl Collateral {
                 if context.held {
                     return Err(Refusal::AwaitingRepair);
                 }
+                self.require_ungated(asset)?;
                 self.funds.mint(context, asset, grants)?;
             }
             Action::Transfer { asset, to, amount } => {
@@ -102,6 +104,14 @@ impl Collateral {
                 self.drop_keeper_if_empty(signer, asset);
                 context.send(LedgerId::VENUE, Message::PoolFunded { asset, amount });
             }
+            Action::Attest { ref report } => return self.attest(context, signer, report),
+            Action::Redeem { asset, amount, ref to, fee_max } => {
+                return self.redeem(context, signer, asset, (amount, fee_max), to);
+            }
+            Action::Endorse { slot, ref purpose, ref signature } => {
+                self.endorse(context, signer, (slot, purpose), signature)?;
+            }
+            Action::Cover { asset, amount } => self.cover(context, signer, asset, amount)?,
             Action::Operate { ref operation } | Action::Propose { ref operation, .. } => {
                 match **operation {
                     Operation::SetAsset { ref asset } => self.set_asset(context, asset, command)?,
@@ -110,6 +120,12 @@ impl Collateral {
                         Basis::of(&self.funds.holders.minimum(asset), &amount)
                             .require_unchanged(command, context.version)?;
                         self.funds.holders.set_minimum(asset, amount);
+                    }
+                    Operation::SetGate { ref terms, cursor } => {
+                        self.set_gate(context, terms, cursor, command)?;
+                    }
+                    Operation::AssignDeposit { asset, deposit, to, amount } => {
+                        self.assign(context, (asset, deposit), to, amount)?;
                     }
                     _ => return Err(Refusal::WrongLedger),
                 }

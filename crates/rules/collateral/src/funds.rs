@@ -1,4 +1,5 @@
-//! Where each asset's supply is. Every move keeps minted = free + locked + pool (P6).
+//! Where each asset's supply is. Every move keeps minted = free + locked + pool (P6), and a burn
+//! comes off what is minted.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -86,12 +87,39 @@ impl Funds {
             return Err(Refusal::out_of_range("asset's supply"));
         }
         for grant in grants {
-            self.totals(asset).minted += grant.amount;
-            self.credit(context, grant.to, asset, grant.amount);
+            self.create(context, grant.to, asset, grant.amount);
             self.record(context, grant.to, asset, TransferKind::Minted, grant.amount);
-            self.holders.add(grant.to, asset, grant.amount);
         }
         Ok(())
+    }
+
+    /// The caller has checked that the supply has room.
+    pub fn create(&mut self, context: &mut Context, to: Key, asset: AssetId, amount: Amount) {
+        self.totals(asset).minted += amount;
+        self.credit(context, to, asset, amount);
+        self.holders.add(to, asset, amount);
+    }
+
+    /// The caller has checked that `amount` is free, and more than zero.
+    pub fn burn(&mut self, context: &mut Context, owner: Key, asset: AssetId, amount: Amount) {
+        self.debit(context, owner, asset, amount).expect("the units are free");
+        self.totals(asset).minted -= amount;
+        self.holders.remove(owner, asset, amount);
+    }
+
+    /// Burns as much of `amount` as the pool holds, and returns how much that is.
+    pub fn burn_pooled(&mut self, context: &mut Context, asset: AssetId, amount: Amount) -> Amount {
+        let amount = self.supply(asset).map_or(Amount::ZERO, |it| it.pool.min(amount));
+        if amount > Amount::ZERO {
+            self.totals(asset).minted -= amount;
+            self.change_pool(context, asset, |pool| pool - amount);
+        }
+        amount
+    }
+
+    /// It is zero for an asset that is not listed.
+    pub fn minted(&self, asset: AssetId) -> Amount {
+        self.supply(asset).map_or(Amount::ZERO, |it| it.minted)
     }
 
     pub fn transfer(
@@ -200,7 +228,7 @@ impl Funds {
         context.emit(Event::Pool { asset, amount: *pool });
     }
 
-    fn balance(&self, owner: Key, asset: AssetId) -> Amount {
+    pub fn balance(&self, owner: Key, asset: AssetId) -> Amount {
         self.free.get(&(owner, asset)).copied().unwrap_or_default()
     }
 

@@ -3,11 +3,13 @@
 //! Locked collateral leaves a lien in only three ways: a proven `Drop` returns it, a proven `Seize`
 //! moves it to the pool, or the lien ends and what remains returns (P3). It ends a fixed overtime after
 //! its expiry, and is dead from that height, even if its funds return a few blocks later. So a seizure
-//! is either in time or late (P4). This crate knows nothing of clocks, I/O or markets.
+//! is either in time or late (P4). The one exception follows a restore, when the gate takes back
+//! units that had already been redeemed. This crate knows nothing of clocks, I/O or markets.
 
 mod backlog;
 mod commands;
 mod funds;
+mod gate;
 mod holders;
 mod keepers;
 mod liens;
@@ -15,14 +17,16 @@ mod messages;
 mod overtime;
 mod records;
 mod statement;
+mod stored;
 mod sub_accounts;
 mod top_ups;
 mod traders;
 mod warm;
 
+use std::sync::Arc;
 use std::{io, thread};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use ledger::{Context, Listed, Reading, Rules, TotalsByOwner};
 use wire::{
     Amount, Command, Deployment, Event, Holdings, LedgerId, Lien, LienChange, Message, Outcome,
@@ -31,6 +35,7 @@ use wire::{
 
 use crate::backlog::Backlog;
 use crate::funds::Funds;
+use crate::gate::Gate;
 pub use crate::holders::{COMMANDS_PER_MINIMUM, SMALL_HOLDERS_MAX};
 use crate::keepers::Keepers;
 use crate::liens::Liens;
@@ -44,7 +49,7 @@ use crate::warm::WARM_BATCH;
 pub const LIENS_PER_OWNER_MAX: usize = 50_000;
 
 /// One collateral ledger's state.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Collateral {
     id: LedgerId,
     protocol: Protocol,
@@ -54,6 +59,8 @@ pub struct Collateral {
     totals: Totals,
     backlog: Backlog,
     endings: Endings,
+    /// It is shared with the last cut until it next changes.
+    gate: Option<Arc<Gate>>,
 }
 
 impl Rules for Collateral {
@@ -83,6 +90,7 @@ impl Rules for Collateral {
         self.totals.top_ups.begin_block(context);
         self.begin_overtime(context);
         self.return_ended(context);
+        self.begin_block_at_gate(context);
         if !self.is_backlogged(context) {
             self.backlog.clear();
         }
@@ -101,6 +109,7 @@ impl Rules for Collateral {
             self.warm_commands(commands);
             outcomes.extend(commands.iter().map(|command| self.run(context, command)));
         }
+        self.issue_slots(context);
         outcomes
     }
 
@@ -134,6 +143,10 @@ impl Rules for Collateral {
                 overtime.map(View::Overtime).ok_or(Refusal::NotActivated { needed, active })
             }
             Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
+            Query::Gate => Ok(View::Gate(self.gate.as_ref().map(|it| it.view(&self.funds).into()))),
+            &Query::GateBacklog { owner } => {
+                Ok(View::GateBacklog(self.gate.as_ref().map(|it| it.backlog(owner)).unwrap_or_default()))
+            }
             _ => Err(Refusal::WrongLedger),
         }
     }
@@ -149,6 +162,9 @@ impl Rules for Collateral {
             Query::Liens { from } => self.liens.read_page(from).within(|it| &mut it.liens),
             Query::Totals { after, .. } => {
                 TotalsByOwner::read_page(self, |it| &mut it.totals.by_owner, after)
+            }
+            Query::GateBacklog { owner } if let Some(gate) = self.gate.clone() => {
+                Reading::later(move || Ok(View::GateBacklog(gate.backlog(owner))))
             }
             _ => Reading::now(self.query(context, query)),
         }
@@ -177,6 +193,10 @@ impl Rules for Collateral {
         certified::Totals::Collateral(self.funds.supplies().map(records::supply).collect())
     }
 
+    fn is_recovering(&self) -> bool {
+        self.gate.as_ref().is_some_and(|it| it.is_recovering())
+    }
+
     fn has_work(&self) -> bool {
         self.endings.is_behind
     }
@@ -185,7 +205,7 @@ impl Rules for Collateral {
 impl Collateral {
     fn new(id: LedgerId, protocol: Protocol, funds: Funds, liens: Liens) -> Self {
         let (keepers, totals, backlog, endings) = Default::default();
-        Self { id, protocol, funds, liens, keepers, totals, backlog, endings }
+        Self { id, protocol, funds, liens, keepers, totals, backlog, endings, gate: None }
     }
 
     /// Returns the funds of as many ended liens as the block allows, earliest first.

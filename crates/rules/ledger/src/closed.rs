@@ -44,6 +44,7 @@ impl<R: Rules> Ledger<R> {
             not_before: self.reopens_after(),
             unrepaired: self.unrepaired().collect(),
             needs_activation: !self.closed,
+            awaits_gate: self.rules.is_recovering(),
         })
     }
 
@@ -54,6 +55,7 @@ impl<R: Rules> Ledger<R> {
         abandoned: &[LedgerId],
     ) -> Result<(), Refusal> {
         Refusal::unless(self.closed, "this ledger is not closed")?;
+        self.require_recovered()?;
         Refusal::unless_within("abandoned ledgers", abandoned.len(), COLLATERAL_LEDGERS_MAX)?;
         abandoned.iter().try_for_each(|peer| self.link_index(*peer).map(drop))?;
         if self.gate().ledger == LedgerId::VENUE {

@@ -49,11 +49,14 @@ fn queries<R: Rules>(ledger: &Ledger<R>) -> Box<dyn Iterator<Item = Query> + Sen
         )
     } else {
         let holdings = holders.map(|owner| Query::Holdings { owner });
+        let has_gate = matches!(ledger.query(&Query::Gate), Ok(View::Gate(Some(_))));
+        let gate = has_gate.then_some([Query::Gate, Query::GateBacklog { owner: None }]);
         Box::new(
             [Query::Ledger, Query::Supply]
                 .into_iter()
                 .chain(overtimes)
                 .chain(totals)
+                .chain(gate.into_iter().flatten())
                 .chain(holdings),
         )
     }

@@ -34,6 +34,10 @@ impl<R: Rules> Ledger<R> {
         if is_current { Ok(()) } else { Err(Refusal::ProposalOutdated) }
     }
 
+    pub(crate) fn require_recovered(&self) -> Result<(), Refusal> {
+        Refusal::unless(!self.rules.is_recovering(), "the gate has yet to recover from the restore")
+    }
+
     /// A command that is too late may have run in blocks that a restore lost, and reached another
     /// ledger from there.
     pub(crate) fn allow_for_lost_blocks(&self, refusal: Refusal, deadline: Stamp) -> Refusal {
@@ -60,6 +64,7 @@ impl<R: Rules> Ledger<R> {
         command: &Command,
     ) -> Result<(), Refusal> {
         Refusal::unless(repair.cash_max.0 >= 0, "the limit on cash cannot be negative")?;
+        self.require_recovered()?;
         let index = self.link_index(repair.peer)?;
         let forgotten = self.forgotten_ledgers(command)?;
         if self.version.has(Change::KeysRetireEverywhere) {

@@ -118,6 +118,12 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         certified::Totals::Collateral(vec![])
     }
 
+    /// Whether a restore has left the state short of what only the outside can tell it. No link is
+    /// repaired meanwhile, and the ledger stays closed.
+    fn is_recovering(&self) -> bool {
+        false
+    }
+
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {
         false

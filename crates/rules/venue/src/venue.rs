@@ -451,6 +451,10 @@ impl Venue {
             | Action::Keep { .. }
             | Action::FundSubAccount { .. }
             | Action::MoveCollateral { .. }
+            | Action::Attest { .. }
+            | Action::Redeem { .. }
+            | Action::Endorse { .. }
+            | Action::Cover { .. }
             | Action::FundPool { .. } => Err(Refusal::WrongLedger),
         }
     }

@@ -71,6 +71,7 @@ impl Action {
             | Self::FundSubAccount { .. }
             | Self::MoveCollateral { .. }
             | Self::TransferCash { .. } => Version::V4,
+            Self::Attest { .. } | Self::Redeem { .. } | Self::Endorse { .. } | Self::Cover { .. } => Version::V6,
             Self::ActFor { action, .. } => action.since().max(Version::V4),
             Self::Mint { .. }
             | Self::Transfer { .. }
@@ -128,7 +129,7 @@ impl Operation {
             Self::Activate { version } => version.max(Version::V4),
             Self::ConfirmReplicas { .. } => Version::V4,
             Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Version::V5,
-            Self::Reopen { .. } => Version::V6,
+            Self::Reopen { .. } | Self::SetGate { .. } | Self::AssignDeposit { .. } => Version::V6,
             Self::SetMarket { .. }
             | Self::SetAsset { .. }
             | Self::SetTerms { .. }

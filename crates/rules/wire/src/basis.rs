@@ -121,6 +121,7 @@ impl Operation {
             | Self::SetFundCap { .. } => Some(Query::Listings),
             Self::SetSupplyCap { .. } => Some(Query::Risk),
             &Self::SetMinimumBalance { asset, .. } => Some(Query::MinimumBalance { asset }),
+            Self::SetGate { .. } => Some(Query::Gate),
             Self::RotateKeys { .. } | Self::SetOperators { .. } => Some(Query::Ledger),
             Self::DrawFund { .. }
             | Self::ReplaceReplica { .. }
@@ -134,6 +135,7 @@ impl Operation {
             | Self::ChargeShortfalls { .. }
             | Self::AcceptShortfalls { .. }
             | Self::Reopen { .. }
+            | Self::AssignDeposit { .. }
             | Self::ConfirmPrice { .. }
             | Self::Delist { .. }
             | Self::AddLedger { .. }
@@ -189,6 +191,9 @@ impl Operation {
             }
             (Self::SetMinimumBalance { amount, .. }, View::MinimumBalance(current)) => {
                 Basis::of(current, amount)
+            }
+            (Self::SetGate { terms, .. }, View::Gate(gate)) => {
+                Basis::of(&gate.as_ref().map(|it| &it.terms), &Some(terms))
             }
             (Self::RotateKeys { keys }, View::Ledger(ledger)) => {
                 Basis::of(&latest_keys(&ledger.links), keys)

@@ -109,6 +109,17 @@ pub enum Action {
     /// At the venue from version 4, signed by anyone: refuse these commands from now on, if they open
     /// risk and have not run. From version 5 that takes their secrets.
     Revoke { orders: Vec<Revocation> },
+    /// On a collateral ledger from version 6, signed by one of its gate's signers: report a part of the
+    /// outside's log.
+    Attest { report: Box<GateReport> },
+    /// On a collateral ledger from version 6: burn free units, for the outside to pay to `to`. The gate's
+    /// fee comes on top, and may be at most `fee_max`.
+    Redeem { asset: AssetId, amount: Amount, to: String, fee_max: Amount },
+    /// On a collateral ledger from version 6, signed by one of its gate's signers: store its `signature`
+    /// for the outside, if `slot` has this `purpose`.
+    Endorse { slot: u64, purpose: Box<SlotPurpose>, signature: String },
+    /// On a collateral ledger from version 6: burn free units for nothing, to make up a short reserve.
+    Cover { asset: AssetId, amount: Amount },
 }
 
 /// One recipient of newly minted units.
@@ -148,6 +159,10 @@ pub enum Done {
     DebtPaid { seizure: Seizure, owed: Usd },
     /// The venue took a report's prices, except for these, which are unlisted, out of range or overtaken.
     PartlyReported { skipped: Vec<Priced> },
+    /// So many signers have sent this report, which has been `applied` if they are enough.
+    Attested { votes: u8, applied: bool },
+    /// The units are burned, and the redemption with this `id` waits to be paid.
+    Redeemed { id: u64, fee: Amount },
 }
 
 /// A ledger's final word on a command. A refusal changes nothing.
@@ -203,6 +218,7 @@ impl Action {
     pub fn steps(&self) -> usize {
         let items = match self {
             Action::Mint { grants, .. } => grants.len(),
+            Action::Attest { report } => report.items.len(),
             Action::Trade { instructions, .. } => instructions.len(),
             Action::Revoke { orders } => orders.len().div_ceil(REVOCATIONS_PER_STEP),
             _ => 1,
@@ -277,6 +293,17 @@ impl Action {
             }
             Action::Revoke { orders } => ("orders", orders.len(), REVOCATIONS_MAX),
             Action::ActFor { action, .. } => return action.check_inner(),
+            Action::Attest { report } => return report.check(),
+            Action::Redeem { to, .. } => return gate::check_destination(to),
+            Action::Endorse { purpose, signature, .. } => {
+                let text = match &**purpose {
+                    SlotPurpose::Empty => "",
+                    SlotPurpose::Pay { redemption } => &redemption.to,
+                    SlotPurpose::Call { call } => call,
+                };
+                gate::check_gate_text("purpose", text)?;
+                return gate::check_gate_text("signature", signature);
+            }
             _ => return Ok(()),
         };
         if count == 0 {

@@ -119,6 +119,10 @@ pub enum Event {
     GroupCancelled { account: Key, group: GroupId, change: OrderChange },
     /// Venue: the group now has this protection, counts afresh, and is not frozen.
     GroupProtected { account: Key, group: GroupId, protection: Option<Protection> },
+    /// Collateral ledger: its gate did this.
+    Gate { entry: Box<GateEntry> },
+    /// Collateral ledger: a report, a restore or the operators have left its gate here.
+    GateMoved { progress: Box<GateProgress> },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -321,6 +325,8 @@ impl Event {
             BracketLeg { .. } | GroupCancelled { .. } | GroupProtected { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
+            Gate { entry } => entry.owner.is_some(),
+            GateMoved { .. } => false,
             Prices { markets, .. } => !markets.is_empty(),
             Doubt { .. } | Paused { .. } | Preferred { .. } | MarginCall { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
@@ -371,6 +377,11 @@ impl Event {
             }
             Frozen { .. } | Restated { .. } | Bound { .. } => [Some(Topic::Links), None],
             Pool { .. } | Operated { .. } | Restored { .. } => [None, None],
+            Gate { ref entry } => [
+                entry.owner.map(|account| Topic::Account { account }),
+                entry.owner.map(|account| Topic::Collateral { account }),
+            ],
+            GateMoved { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }

@@ -60,6 +60,11 @@ pub enum Operation {
     /// Open a restored ledger again. Each of its links must be repaired, unless that peer is `abandoned`.
     /// `ledgers` counts the deployment's ledgers, venue included, since a venue may have forgotten some.
     Reopen { ledgers: u16, abandoned: Vec<LedgerId> },
+    /// On a collateral ledger: set its gate's terms, or confirm them after a restore. A `cursor` says where
+    /// in the outside's log to go on from. It is 0 for a new gate unless given.
+    SetGate { terms: Box<GateTerms>, cursor: Option<u64> },
+    /// On a collateral ledger: credit `amount` of a parked deposit.
+    AssignDeposit { asset: AssetId, deposit: u64, to: Key, amount: Amount },
 }
 
 /// One ledger's half of a repair under version 1.

@@ -16,6 +16,8 @@ pub struct Reopening {
     pub unrepaired: Vec<LedgerId>,
     /// Whether its backup was from before version 6, which it must activate first.
     pub needs_activation: bool,
+    /// Whether its gate has yet to recover, which must come before the repair.
+    pub awaits_gate: bool,
 }
 
 /// When a closed ledger runs a command.
@@ -35,6 +37,8 @@ impl Action {
             // What the repairs need.
             Self::Operate { .. }
             | Self::Propose { .. }
+            | Self::Attest { .. }
+            | Self::Endorse { .. }
             | Self::Report { .. }
             | Self::TimedReport { .. } => Always,
 

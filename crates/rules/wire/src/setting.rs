@@ -43,6 +43,9 @@ pub enum Setting {
     Shortfalls,
     /// Whether a restored ledger has been reopened.
     Reopening,
+    Gate,
+    /// Who gets a parked deposit.
+    Parked(AssetId, u64),
 }
 
 impl Operation {
@@ -63,6 +66,8 @@ impl Operation {
             Self::EndGrace => Setting::Grace,
             Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Setting::Shortfalls,
             Self::Reopen { .. } => Setting::Reopening,
+            Self::SetGate { .. } => Setting::Gate,
+            Self::AssignDeposit { asset, deposit, .. } => Setting::Parked(asset, deposit),
             Self::Activate { version } => Setting::Activation(version),
             Self::ConfirmReplicas { .. } => Setting::ConfirmedHolders,
             Self::RotateKeys { .. } => Setting::LinkKeys,

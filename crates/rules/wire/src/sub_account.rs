@@ -180,6 +180,8 @@ impl Action {
         let needs_role =
             matches!(self, Self::Mint { .. }) || self.is_report() || self.operation().is_some();
         Refusal::unless(!needs_role, "a sub-account cannot mint, report prices or operate")?;
+        let is_signers = matches!(self, Self::Attest { .. } | Self::Endorse { .. });
+        Refusal::unless(!is_signers, "a sub-account cannot sign for a gate")?;
         let is_revocation = matches!(self, Self::Revoke { .. });
         Refusal::unless(!is_revocation, "any key can revoke an order; send it without act_for")?;
         self.check_size()

@@ -76,6 +76,10 @@ pub enum Query {
     Reporters,
     /// Venue, from version 6: the units that frozen links keep from their owners.
     Unreturned,
+    /// Collateral ledger, from version 6: its gate, if it has one.
+    Gate,
+    /// Collateral ledger, from version 6: what waits at its gate, or only what names `owner`.
+    GateBacklog { owner: Option<Key> },
 }
 
 /// The answer to a [`Query`].
@@ -118,6 +122,8 @@ pub enum View {
     Reopening(Option<Reopening>),
     Reporters(Vec<ListedReporter>),
     Unreturned(Vec<Unreturned>),
+    Gate(Option<Box<GateView>>),
+    GateBacklog(GateBacklog),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,7 +204,7 @@ pub struct Balance {
     pub free: Amount,
 }
 
-/// `minted` = `free` + `locked` + `pool`.
+/// `minted` = `free` + `locked` + `pool`. It is net of what the gate has burned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Supply {

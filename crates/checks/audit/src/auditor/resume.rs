@@ -31,6 +31,7 @@ impl Model {
         }
         if !bytes.is_empty() {
             money.read_overtimes(bytes)?;
+            money.read_gates(bytes)?;
         }
         Ok(Self(ledgers, money))
     }
@@ -75,6 +76,7 @@ impl Auditor {
             money.proceeds(),
             money.repaired_accounts(),
             money.overtimes(),
+            money.gates(),
         ))
     }
 

@@ -27,6 +27,12 @@ impl Collateral {
                     let is_true = last_move.take() == Some((owner, asset, change, free));
                     require!(out, is_true, NotConserved, "{event:?} is not what just moved");
                 }
+                Event::Gate { ref entry } if entry.kind.sign() != 0 => {
+                    let GateEntry { kind, owner, asset, amount, free, .. } = **entry;
+                    let moved = owner.map(|it| (it, asset, wide(amount) * Wide(kind.sign()), free));
+                    let is_true = last_move.take() == moved;
+                    require!(out, is_true, NotConserved, "{event:?} is not what just moved");
+                }
                 Event::Pool { asset, amount } => _ = pools.insert(asset, wide(amount)),
                 Event::Lien { lien, change, .. } => {
                     let remaining =
@@ -67,6 +73,7 @@ impl Collateral {
                 self.check_holdings(*owner, holdings, out)
             }
             (Query::Supply, View::Supply(supplies)) => self.check_supplies(supplies, out),
+            (Query::Gate, View::Gate(gate)) => self.check_gate(gate.as_deref(), out),
             _ => return false,
         }
         true
@@ -123,7 +130,7 @@ impl Collateral {
         }
     }
 
-    fn free_of(&self, owner: Key, asset: AssetId) -> Wide {
+    pub(super) fn free_of(&self, owner: Key, asset: AssetId) -> Wide {
         self.free.get(&(owner, asset)).copied().unwrap_or(ZERO)
     }
 }

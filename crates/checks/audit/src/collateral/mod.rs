@@ -2,6 +2,7 @@
 //! it applied. Only the moment of a lien's return is taken from its events; the rest are compared.
 
 mod compare;
+mod gate;
 mod keepers;
 mod moves;
 mod overtime;
@@ -44,6 +45,8 @@ pub struct Collateral {
     #[borsh(skip)]
     pub overtime: Option<Overtime>,
     #[borsh(skip)]
+    pub gate: Option<gate::Gate>,
+    #[borsh(skip)]
     top_ups: top_ups::TopUps,
     #[borsh(skip)]
     moves: moves::Moves,
@@ -72,6 +75,10 @@ struct Changed {
     /// Liens as they are now, including those that have ended.
     liens: BTreeMap<LienId, Lien>,
     due: Vec<(LedgerId, Message)>,
+    /// What the gate must have recorded, apart from the slots that it issued.
+    entries: Vec<GateEntry>,
+    /// Where the block first says that the gate stands. A new gate takes its restore from this.
+    first_progress: Option<GateProgress>,
 }
 
 impl Collateral {
@@ -95,6 +102,7 @@ impl Collateral {
             overtime_term: deployment.overtime(),
             overtime: None,
             top_ups: top_ups::TopUps::founded(),
+            gate: None,
             moves: moves::Moves::founded(),
             changed: Changed::default(),
         }
@@ -121,6 +129,7 @@ impl Collateral {
             overtime_term: OVERTIME_USUAL,
             overtime: None,
             top_ups,
+            gate: None,
             moves,
             changed,
         })
@@ -148,6 +157,7 @@ impl Collateral {
         self.begin_overtime(version);
         self.check_announced_overtime(&block.record.effects.sent, out);
         self.return_expired(events, out);
+        self.begin_block_at_gate(block, out);
         // A link that freezes again in the block of its repair sends no statement.
         let is_repaired = events.iter().rev().find_map(|event| match event {
             Event::Frozen { .. } => Some(false),
@@ -167,6 +177,7 @@ impl Collateral {
         for (signed, done) in &block.accepted {
             self.apply_command(&signed.command, done, out);
         }
+        self.end_block_at_gate(events, out);
         let changed = std::mem::take(&mut self.changed);
         let ended = changed.liens.values().filter(|it| it.remaining == Amount::ZERO);
         ended.for_each(|lien| self.moves.end(lien.id));
@@ -308,6 +319,12 @@ impl Collateral {
                     out,
                 );
             }
+            (Action::Attest { report }, _) => self.attest(owner, report, done, out),
+            (&Action::Redeem { asset, amount, ref to, fee_max }, &Done::Redeemed { id, fee }) => {
+                self.redeem(Redemption { id, owner, asset, amount, to: to.clone() }, (fee, fee_max), out)
+            }
+            (Action::Endorse { slot, purpose, .. }, _) => self.endorse(owner, *slot, purpose, out),
+            (&Action::Cover { asset, amount }, _) => self.cover(owner, asset, amount, out),
             (Action::MoveCollateral { .. }, _) => self.begin_move(command, out),
             (&Action::Release { lien, amount }, _) if self.changed.is_v1 => {
                 self.owned(lien, owner, out);
@@ -320,8 +337,15 @@ impl Collateral {
                 self.request_release(command, lien, amount, (seize_max, within), out)
             }
             (Action::Operate { operation } | Action::Propose { operation, .. }, _) => {
-                if let Operation::SetAsset { asset } = &**operation {
-                    self.assets.entry(asset.id).or_default().issuer = Some(asset.issuer);
+                match **operation {
+                    Operation::SetAsset { ref asset } => {
+                        self.assets.entry(asset.id).or_default().issuer = Some(asset.issuer);
+                    }
+                    Operation::SetGate { ref terms, cursor } => self.set_gate(terms, cursor, out),
+                    Operation::AssignDeposit { asset, deposit, to, amount } => {
+                        self.assign((asset, deposit), to, amount, out)
+                    }
+                    _ => {}
                 }
             }
             (action, _) => out.violate(
@@ -351,8 +375,9 @@ impl Collateral {
     }
 
     fn mint(&mut self, signer: Key, asset: AssetId, grants: &[Grant], out: &mut Findings) {
+        let is_gated = self.is_gated(asset);
         let stock = self.assets.entry(asset).or_default();
-        require!(out, stock.issuer == Some(signer), Unauthorised, "{signer} minted asset {asset}");
+        require!(out, stock.issuer == Some(signer) && !is_gated, Unauthorised, "{signer} minted asset {asset}");
         stock.minted += grants.iter().map(|grant| wide(grant.amount)).sum();
         for grant in grants {
             self.add_free(grant.to, asset, wide(grant.amount), out);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use wire::*;
 
+use super::gate::Gate;
 use super::moves::Moves;
 use super::top_ups::TopUps;
 use super::{Collateral, Stock};
@@ -85,6 +86,10 @@ impl Collateral {
                     self.assets
                         .insert(asset.id, Stock { issuer, minted, free, pool, ..Stock::default() });
                 }
+            }
+            (_, View::Gate(view)) => self.gate = view.map(|it| Gate::import(*it)),
+            (_, View::GateBacklog(backlog)) => {
+                self.gate.iter_mut().for_each(|gate| gate.import_backlog(&backlog))
             }
             (_, View::Overtime(overtime)) => self.overtime = Some(overtime),
             (_, View::Totals(page)) => page.into_iter().for_each(|it| self.totals.set(it)),

@@ -1,0 +1,95 @@
+//! Deposits. One that cannot be credited is parked for the operators, so it never holds up the rest.
+
+use ledger::Context;
+use wire::{
+    Amount, AssetId, GATE_PARKED_MAX, GateEntryKind, Key, PARKED_TOGETHER, ParkedDeposit,
+    ParkingCause, Refusal,
+};
+
+use super::books::clamp;
+use super::{Change, Gate, Subject};
+use crate::{Collateral, funds};
+
+impl Change<'_> {
+    pub(super) fn deposit(&mut self, asset: AssetId, to: &str, amount: Amount, reference: &str) {
+        self.gate.progress.deposits += 1;
+        let (deposit, owner) = (self.gate.progress.deposits, to.parse::<Key>().ok());
+        let owner = owner.filter(|it| it.check_genuine().is_ok());
+        let subject = Subject { owner, asset, number: Some(deposit), slot: None, reference };
+        let supply = self.ledger.funds.minted(asset);
+        let cause = match (self.gate.terms.of(asset).copied(), owner) {
+            (None, _) => ParkingCause::UngatedAsset,
+            (Some(terms), _) if amount < terms.minimum.max(Amount(1)) => ParkingCause::TooSmall,
+            (_, None) => ParkingCause::NoAccount,
+            (Some(terms), _) if !self.gate.books(asset).has_room(supply, amount, terms.allowance) => {
+                ParkingCause::PastAllowance
+            }
+            (_, Some(owner)) => {
+                self.post(GateEntryKind::Deposit, subject, amount);
+                return self.collect_debt(owner, asset);
+            }
+        };
+        // Anyone can send dust to any account, and must not fill its history with that.
+        let owner = owner.filter(|_| cause != ParkingCause::TooSmall);
+        self.record(GateEntryKind::DepositParked, Subject { owner, ..subject }, amount);
+        let (to, reference) = (to.to_owned(), reference.to_owned());
+        self.gate.park(ParkedDeposit { deposit, asset, amount, to, reference, cause });
+    }
+}
+
+impl Gate {
+    fn park(&mut self, parked: ParkedDeposit) {
+        let ParkedDeposit { deposit, asset, amount, cause, .. } = parked;
+        self.books(asset).parked += amount.wide();
+        if amount == Amount::ZERO {
+            return;
+        }
+        if cause != ParkingCause::TooSmall && self.parked.len() < GATE_PARKED_MAX {
+            self.parked.insert((asset, deposit), parked);
+            return;
+        }
+        let together = self.parked.entry((asset, PARKED_TOGETHER)).or_insert(ParkedDeposit {
+            deposit: PARKED_TOGETHER,
+            asset,
+            amount: Amount::ZERO,
+            to: String::new(),
+            reference: String::new(),
+            cause: ParkingCause::Together,
+        });
+        together.amount = clamp(together.amount.wide() + amount.wide());
+    }
+}
+
+impl Collateral {
+    /// The allowance limits the signers, and so does not apply to what operators assign.
+    pub(crate) fn assign(
+        &mut self,
+        context: &mut Context,
+        id @ (asset, deposit): (AssetId, u64),
+        to: Key,
+        amount: Amount,
+    ) -> Result<(), Refusal> {
+        let gate = self.gate()?;
+        let unknown = || Refusal::invalid(format!("deposit {deposit} of this asset is not parked"));
+        let mut parked = gate.parked.get(&id).ok_or_else(unknown)?.clone();
+        gate.terms_of(asset)?;
+        to.check_genuine()?;
+        funds::require(amount, parked.amount)?;
+        if !gate.books[&asset].has_room(self.funds.minted(asset), amount, Amount::MAX) {
+            return Err(Refusal::out_of_range("asset's supply"));
+        }
+        self.change_gate(context, |change| {
+            let (number, reference) = (Some(deposit), &parked.reference);
+            let subject = Subject { number, reference, ..Subject::holding(to, asset) };
+            change.post(GateEntryKind::DepositAssigned, subject, amount);
+            change.gate.books(asset).parked -= amount.wide();
+            parked.amount -= amount;
+            match parked.amount {
+                Amount::ZERO => change.gate.parked.remove(&id),
+                _ => change.gate.parked.insert(id, parked),
+            };
+            change.collect_debt(to, asset);
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! The signers' reports of the outside's log. One takes effect whole, once enough of them agree.
+
+use ledger::Context;
+use wire::{
+    Done, GATE_CALLS_MAX, GateItem, GateReport, GateReserve, GateVote, Key, Outcome, Refusal,
+};
+
+use super::{Change, Gate};
+use crate::Collateral;
+
+impl Collateral {
+    pub(crate) fn attest(
+        &mut self,
+        context: &mut Context,
+        signer: Key,
+        report: &GateReport,
+    ) -> Outcome {
+        self.gate()?.require_signer(signer)?;
+        self.gate()?.require_next(report)?;
+        Ok(self.change_gate(context, |change| {
+            let votes = change.gate.vote(signer, report);
+            let applied = votes >= change.gate.terms.threshold;
+            if applied {
+                change.apply(report);
+            }
+            Done::Attested { votes, applied }
+        }))
+    }
+}
+
+impl Gate {
+    fn require_next(&self, report: &GateReport) -> Result<(), Refusal> {
+        let cursor = self.progress.cursor;
+        if (report.restore, report.after) != (self.progress.restore, cursor) {
+            return Err(Refusal::CursorMoved { cursor });
+        }
+        let (mut next, mut calls) = (self.progress.next_slot, self.calls.len());
+        for item in &report.items {
+            match *item {
+                GateItem::Used { slot, .. } => {
+                    let cause = format_args!("slot {next} must be reported next, and not {slot}");
+                    Refusal::unless(slot == next, cause)?;
+                    next += 1;
+                }
+                GateItem::Call { .. } => calls += 1,
+                GateItem::Deposit { .. } => {}
+            }
+        }
+        Refusal::unless_within("calls that wait for a slot", calls, GATE_CALLS_MAX)
+    }
+
+    /// Replaces the signer's vote, and returns how many agree with it.
+    fn vote(&mut self, signer: Key, report: &GateReport) -> u8 {
+        let report = report.digest();
+        self.votes.retain(|it| it.signer != signer);
+        self.votes.push(GateVote { signer, report });
+        self.votes.iter().filter(|it| it.report == report).count() as u8
+    }
+}
+
+impl Change<'_> {
+    fn apply(&mut self, report: &GateReport) {
+        for item in &report.items {
+            match *item {
+                GateItem::Deposit { asset, ref to, amount, ref reference } => {
+                    self.deposit(asset, to, amount, reference);
+                }
+                GateItem::Used { ref redemption, succeeded, ref reference, .. } => {
+                    self.use_slot(redemption.as_ref(), succeeded, reference);
+                }
+                GateItem::Call { ref call } => self.gate.calls.push_back(call.clone()),
+            }
+        }
+        for &GateReserve { asset, held, payable } in &report.reserves {
+            let books = self.gate.books(asset);
+            books.surplus = held.wide() - books.owed(self.ledger.funds.minted(asset));
+            books.payable = payable;
+        }
+        self.gate.votes.clear();
+        self.gate.progress.cursor = report.upto;
+        self.gate.progress.mark.clone_from(&report.mark);
+        self.gate.advance_recovery(report.at_end);
+        self.gate.announce(self.context);
+    }
+}
