@@ -45,6 +45,10 @@ def _span(text: str) -> bytes:
     return _U64(span(text))
 
 
+def _text(text: str) -> bytes:
+    return _integer(4)(len(text.encode())) + text.encode()
+
+
 def _lien(text: str) -> bytes:
     ledger, serial = text.split("-")
     return _U16(ledger) + _U64(serial)
@@ -114,6 +118,22 @@ _PRICES = {
     "assets": _list(_fields(asset=_U16, price=_AMOUNT)),
 }
 _KEEPER_TERMS = _fields(key=_HEX, life=_span, lien_life_max=_span, budget=_AMOUNT)
+_REDEMPTION = _fields(id=_U64, owner=_HEX, asset=_U16, amount=_AMOUNT, to=_text)
+_GATE_ITEM = _choice(
+    deposit=_fields(asset=_U16, to=_text, amount=_AMOUNT, reference=_text),
+    used=_fields(slot=_U64, redemption=_optional(_REDEMPTION), succeeded=_U8, reference=_text),
+    call=_fields(call=_text),
+)
+_GATE_REPORT = _fields(
+    restore=_U64,
+    after=_U64,
+    upto=_U64,
+    mark=_text,
+    at_end=_U8,
+    items=_list(_GATE_ITEM),
+    reserves=_list(_fields(asset=_U16, held=_AMOUNT, payable=_optional(_AMOUNT))),
+)
+_PURPOSE = _choice(empty=_fields(), pay=_fields(redemption=_REDEMPTION), call=_fields(call=_text))
 _ACTION: Encoder = _choice(
     mint=_fields(asset=_U16, grants=_list(_fields(to=_HEX, amount=_AMOUNT))),
     transfer=_fields(asset=_U16, to=_HEX, amount=_AMOUNT),
@@ -146,6 +166,10 @@ _ACTION: Encoder = _choice(
     transfer_cash=_fields(**{"from": _HEX}, to=_HEX, value=_USD),
     prefer=_fields(account=_optional(_HEX), preference=_PREFERENCE),
     revoke=_fields(orders=_list(_fields(deadline=_U64, digest=_HEX))),
+    attest=_fields(report=_GATE_REPORT),
+    redeem=_fields(asset=_U16, amount=_AMOUNT, to=_text, fee_max=_AMOUNT),
+    endorse=_fields(slot=_U64, purpose=_PURPOSE, signature=_text),
+    cover=_fields(asset=_U16, amount=_AMOUNT),
 )
 _COMMAND = _fields(
     deployment=_HEX, ledger=_U16, signer=_HEX, request=_HEX, deadline=_U64, action=_ACTION

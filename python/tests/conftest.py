@@ -104,11 +104,11 @@ class Cluster:
         command = [PROGRAM, "init", "fingerprint", "--json", "--deployment", file]
         return json.loads(subprocess.check_output(command))["fingerprint"]
 
-    def propose(self, *change):
-        """Has three of the venue's operators make a change."""
+    def propose(self, *change, ledger="tidewater"):
+        """Has three of a ledger's operators make a change."""
         file = self.folder / "change.json"
-        first, *others = (self.folder / f"keys/operator-tidewater-{n}.key" for n in range(3))
-        steps = [["propose", "--ledger", "tidewater", "--key", first, "--out", file, *change]]
+        first, *others = (self.folder / f"keys/operator-{ledger}-{n}.key" for n in range(3))
+        steps = [["propose", "--ledger", ledger, "--key", first, "--out", file, *change]]
         steps += [["sign", file, "--key", key] for key in others] + [["submit", file]]
         environment = {"TIDEWATER_DEPLOYMENT": self.folder / "deployment.toml"}
         for step in steps:

@@ -30,6 +30,8 @@ export function fits(action: Action, done: Done): boolean {
   }
   if (["lock", "top_up", "extend"].includes(typeOf(action)))
     return done.type === "lien" && !!done.lien;
+  if (typeOf(action) === "redeem") return done.type === "redeemed";
+  if (action.type === "attest") return done.type === "attested";
   return typeof done.type === "string";
 }
 

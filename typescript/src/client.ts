@@ -36,7 +36,7 @@ export interface Options extends CommandOptions {
 
 type DoneOf<Type> = Extract<api.Done, { type: Type }>;
 
-const FOR_NO_ACCOUNT = ["mint", "report", "timed_report"];
+const FOR_NO_ACCOUNT = ["mint", "attest", "endorse", "report", "timed_report"];
 
 /** One trader's connection. Commands for one ledger run in the order of their calls. */
 export class Client {
@@ -167,6 +167,49 @@ export class Client {
   async subAccounts(ledger = VENUE, after?: api.Key): Promise<api.Key[]> {
     return (await this.query(ledger, { type: "sub_accounts", parent: this.#account(), after }))
       .value;
+  }
+
+  /**
+   * Burns free units, for the custodian or the vault to pay to `to`. The gate's fee comes on top, and
+   * may be at most `feeMax`. Without that, the present fee is read first, so later calls may run earlier.
+   */
+  async redeem(
+    asset: string | api.AssetId,
+    amount: api.Amount,
+    to: string,
+    feeMax?: api.Amount,
+  ): Promise<DoneOf<"redeemed">> {
+    const { id, ledger } = this.asset(asset);
+    const fee_max =
+      feeMax ?? (await this.gate(ledger))?.terms.assets.find((it) => it.asset === id)?.fee ?? "0";
+    const done = await this.execute(ledger, { type: "redeem", asset: id, amount, to, fee_max });
+    return done as DoneOf<"redeemed">;
+  }
+
+  /** Burns free units for nothing, to make up a short reserve. */
+  async cover(asset: string | api.AssetId, amount: api.Amount): Promise<void> {
+    const { id, ledger } = this.asset(asset);
+    await this.execute(ledger, { type: "cover", asset: id, amount });
+  }
+
+  /** A collateral ledger's gate for deposits and redemptions, if it has one. */
+  async gate(ledger: api.LedgerId): Promise<api.GateView | null> {
+    return (await this.query(ledger, { type: "gate" })).value;
+  }
+
+  /** Redemptions with no slot yet, parked deposits and debts: all, or those of `owner`. */
+  async gateBacklog(ledger: api.LedgerId, owner?: api.Key): Promise<api.GateBacklog> {
+    return (await this.query(ledger, { type: "gate_backlog", owner })).value;
+  }
+
+  /** As a gate's signer, reports a part of the outside's log. Sending it again is always safe. */
+  async attest(ledger: api.LedgerId, report: api.GateReport): Promise<DoneOf<"attested">> {
+    return (await this.execute(ledger, { type: "attest", report })) as DoneOf<"attested">;
+  }
+
+  /** As a gate's signer, stores a signature for the outside. */
+  async endorse(ledger: api.LedgerId, of: api.GateSlot, signature: string): Promise<void> {
+    await this.execute(ledger, { type: "endorse", slot: of.slot, purpose: of.purpose, signature });
   }
 
   /** Signs and sends any action, and returns what was done. */

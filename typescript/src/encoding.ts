@@ -119,6 +119,27 @@ const prices = {
 
 const revocation = record<api.Revocation>({ deadline: u64, digest: hex(8) });
 
+const redemption = record<api.Redemption>({ id: u64, owner: key, asset: u16, amount, to: text });
+const gateItem = choice<api.GateItem>({
+  deposit: [0, { asset: u16, to: text, amount, reference: text }],
+  used: [1, { slot: u64, redemption: optional(redemption), succeeded: bool, reference: text }],
+  call: [2, { call: text }],
+});
+const gateReport = record<api.GateReport>({
+  restore: u64,
+  after: u64,
+  upto: u64,
+  mark: text,
+  at_end: bool,
+  items: list(gateItem),
+  reserves: list(record<api.GateReserve>({ asset: u16, held: amount, payable: optional(amount) })),
+});
+const purpose = choice<api.SlotPurpose>({
+  empty: [0, {}],
+  pay: [1, { redemption }],
+  call: [2, { call: text }],
+});
+
 /** Operators sign with the `tidewater` command, so theirs are refused like any unknown action. */
 const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate" | "propose" }>>({
   mint: [0, { asset: u16, grants: list(record<api.Grant>({ to: key, amount })) }],
@@ -150,6 +171,10 @@ const action: Encoder<api.Action> = choice<Exclude<api.Action, { type: "operate"
   transfer_cash: [22, { from: key, to: key, value: usd }],
   prefer: [23, { account: optional(key), preference }],
   revoke: [24, { orders: list(revocation) }],
+  attest: [25, { report: gateReport }],
+  redeem: [26, { asset: u16, amount, to: text, fee_max: amount }],
+  endorse: [27, { slot: u64, purpose, signature: text }],
+  cover: [28, { asset: u16, amount }],
 }) as Encoder<api.Action>;
 
 const header = { deployment: id, ledger: u16, signer: key, request: id, deadline: u64 };

@@ -15,6 +15,8 @@ const NEVER_WRAPPED: Action["type"][] = [
   "transfer_cash",
   "keep",
   "mint",
+  "attest",
+  "endorse",
   "report",
   "timed_report",
 ];

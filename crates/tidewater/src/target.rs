@@ -1,6 +1,8 @@
 //! The options that say which deployment a command is for, and how to reach it.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use client::{Client, Endpoint, Options};
@@ -106,6 +108,12 @@ pub fn unknown<'a>(
 ) -> Failure {
     let known = known.collect::<Vec<_>>().join(", ");
     Failure::bad_input(code, format!("there is no {kind} {name:?}; choose from {known}"))
+}
+
+/// Parses `NAME=VALUE`.
+pub fn named<T: FromStr<Err: Display>>(text: &str) -> Result<(String, T), String> {
+    let (name, value) = text.split_once('=').ok_or("write a name, then = and a value")?;
+    Ok((name.to_owned(), value.parse().map_err(|error: T::Err| error.to_string())?))
 }
 
 /// Fails if a name is given two values, since one of them would be ignored.

@@ -1,6 +1,6 @@
 """A typed client for Tidewater: `Client` blocks, and `AsyncClient` is the same for asyncio."""
 
-from . import events, models, orders, proofs, risk, treasury
+from . import events, gate, models, orders, proofs, risk, treasury
 from .blocking import Client
 from .client import AsyncClient
 from .errors import (
@@ -32,6 +32,7 @@ __all__ = [
     "Unreachable",
     "Update",
     "events",
+    "gate",
     "models",
     "orders",
     "proofs",

@@ -19,6 +19,7 @@ from .directory import Directory
 from .encoding import lien_parts
 from .errors import LockReturned, Refused, TidewaterError, Unreachable, reading_answer
 from .files import whole_file
+from .gate import Attested, Backlog, Gate, Redeemed, Slot
 from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey, public_key, usable_key
 from .orders import reference
@@ -287,6 +288,49 @@ class AsyncClient:
                 return it.claim
             await asyncio.sleep(next(waits))
         raise Unreachable(f"lien {lien.id} is locked, but the venue has no proof of it yet")
+
+    # Deposits and redemptions
+
+    async def redeem(
+        self, asset: str | int, amount: Number, to: str, *, fee_max: Number | None = None
+    ) -> Redeemed:
+        """Burns free units, for the custodian or the vault to pay to `to`.
+
+        The gate's fee comes on top. It may be at most `fee_max`, or else what it is now.
+        """
+        with self._commands.order.place(None) as call:
+            found = await self._directory.held_asset(asset)
+            if fee_max is None:
+                terms = gate.terms.assets if (gate := await self.gate(found.ledger)) else []
+                fee_max = next((it.fee for it in terms if it.asset == found.id), 0)
+            fields = {"amount": decimal_text(amount), "to": to, "fee_max": decimal_text(fee_max)}
+            action = {"type": "redeem", "asset": named_id(found.id, found.name), **fields}
+            return Redeemed.model_validate(await self.execute(found.ledger, action, call=call))
+
+    async def cover(self, asset: str | int, amount: Number) -> None:
+        """Burns free units for nothing, to make up a short reserve."""
+        await self._move(asset, "cover", amount)
+
+    async def gate(self, ledger: int) -> Gate | None:
+        """A collateral ledger's gate, if it has one."""
+        return await self._reads.value(
+            ledger, {"type": "gate"}, lambda it: None if it is None else Gate.model_validate(it)
+        )
+
+    async def gate_backlog(self, ledger: int, owner: str | None = None) -> Backlog:
+        """Redemptions with no slot yet, parked deposits and debts: all, or those of `owner`."""
+        query = {"type": "gate_backlog", "owner": owner and public_key(owner)}
+        return await self._reads.value(ledger, query, Backlog.model_validate)
+
+    async def attest(self, ledger: int, report: Json) -> Attested:
+        """As a gate's signer, sends a `gate.report`. Sending one again is always safe."""
+        done = await self.execute(ledger, {"type": "attest", "report": report})
+        return Attested.model_validate(done)
+
+    async def endorse(self, ledger: int, slot: Slot, signature: str) -> None:
+        """As a gate's signer, stores a signature for the outside."""
+        fields = {"slot": slot.slot, "purpose": slot.purpose.to_json(), "signature": signature}
+        await self.execute(ledger, {"type": "endorse", **fields})
 
     # Sub-accounts
 

@@ -31,7 +31,7 @@ from .values import Json, microseconds
 
 REPORT_LIFE_MAX = microseconds("2s")
 """A report that has waited longer would replace a newer one, and version 3 would call it new."""
-FOR_NO_ACCOUNT = ("mint", *REPORT_TYPES)
+FOR_NO_ACCOUNT = ("mint", "attest", "endorse", *REPORT_TYPES)
 
 
 class Commands:

@@ -70,6 +70,10 @@ def _lien(lien: str) -> bytes:
     return _u16(ledger) + _u64(serial)
 
 
+def _text(text: str) -> bytes:
+    return _integer(4)(len(raw := text.encode())) + raw
+
+
 def _side(side: str) -> bytes:
     if side not in ("buy", "sell"):
         raise ValueError(f"the side must be 'buy' or 'sell', not {side!r}")
@@ -133,6 +137,23 @@ PRICE_ITEMS = {
 }
 _prices = {f"{kind}s": _list(item) for kind, item in PRICE_ITEMS.items()}
 _echo = _record(term=_u64, stamp=_u64)
+_flag = _integer(1, bool)
+_redemption = _record(id=_u64, owner=_key, asset=_u16, amount=_amount, to=_text)
+_gate_item = _choice(
+    deposit=_record(asset=_u16, to=_text, amount=_amount, reference=_text),
+    used=_record(slot=_u64, redemption=_optional(_redemption), succeeded=_flag, reference=_text),
+    call=_record(call=_text),
+)
+_gate_report = _record(
+    restore=_u64,
+    after=_u64,
+    upto=_u64,
+    mark=_text,
+    at_end=_flag,
+    items=_list(_gate_item),
+    reserves=_list(_record(asset=_u16, held=_amount, payable=_optional(_amount))),
+)
+_purpose = _choice(empty=_record(), pay=_record(redemption=_redemption), call=_record(call=_text))
 _action: Encoder = _choice(
     mint=_record(asset=_u16, grants=_list(_record(to=_key, amount=_amount))),
     transfer=_record(asset=_u16, to=_key, amount=_amount),
@@ -175,6 +196,10 @@ _action: Encoder = _choice(
         ),
     ),
     revoke=_record(orders=_list(_record(deadline=_u64, digest=_hex(8)))),
+    attest=_record(report=_gate_report),
+    redeem=_record(asset=_u16, amount=_amount, to=_text, fee_max=_amount),
+    endorse=_record(slot=_u64, purpose=_purpose, signature=_text),
+    cover=_record(asset=_u16, amount=_amount),
 )
 _header = _record(deployment=_id, ledger=_u16, signer=_key, request=_id, deadline=_u64)
 
@@ -201,10 +226,6 @@ def secret_bytes(deadline: int, secret: bytes) -> bytes:
 
 def revoked_bytes(deployment: str, orders: list[str]) -> bytes:
     return b"tidewater/revoked/1\0" + _id(deployment) + _list(_hex(32))(orders)
-
-
-def _text(text: str) -> bytes:
-    return _integer(4)(len(raw := text.encode())) + raw
 
 
 def _key_set(keys: list[str]) -> bytes:

@@ -4,7 +4,7 @@ from decimal import Decimal
 
 from pydantic.alias_generators import to_snake
 
-from . import models
+from . import gate, models
 from .models import Model, Side
 from .values import Json
 
@@ -200,6 +200,12 @@ class Transfer(Event):
     kind: models.Tagged
     amount: Decimal
     free: Decimal
+
+
+class Gate(Event):
+    """A deposit, a redemption, or what became of one."""
+
+    entry: gate.Entry
 
 
 class Paid(Event):

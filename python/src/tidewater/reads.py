@@ -19,6 +19,8 @@ Value = TypeVar("Value")
 _ROUTES = {
     "account": "/v1/accounts/{account}",
     "book": "/v1/markets/{market}/book?depth={depth}",
+    "gate": "/v1/ledgers/{ledger}/gate",
+    "gate_backlog": "/v1/ledgers/{ledger}/gate/backlog",
     "listings": "/v1/listings",
     "margin": "/v1/accounts/{account}/margin",
     "preview": "/v1/accounts/{account}/preview",
@@ -45,7 +47,7 @@ class Reads:
         if not self._trust.trusts_gateway:
             return await self.signed(ledger, query, parse)
         path = _ROUTES[query["type"]].format(ledger=ledger, **query)
-        path += f"?after={query['after']}" if query.get("after") else ""
+        path += "".join(f"?{it}={query[it]}" for it in ("after", "owner") if query.get(it))
         return await self._transport.json(path, "value", parse, query.get("action"))
 
     async def signed(self, ledger: int, query: Json, parse: Callable[[Json], Value]) -> Value:

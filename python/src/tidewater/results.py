@@ -7,6 +7,7 @@ from decimal import Decimal
 from typing import Any, NamedTuple
 
 from .errors import Refused, Unreachable
+from .gate import Attested, Redeemed
 from .models import Lien, Payout, Result, seizures_in
 from .reports import skipped_in
 from .sub_accounts import inner_type
@@ -66,6 +67,10 @@ def _read(command: Json, done: Json) -> None:
             skipped_in(done)
         case "payout":
             Payout.model_validate(done["payout"])
+        case "attest":
+            Attested.model_validate(done)
+        case "redeem":
+            Redeemed.model_validate(done)
         case "pay_debt":
             DebtPaid.model_validate(done)
         # A release at home is only accepted there.

@@ -17,6 +17,8 @@ _NEVER_WRAPPED = (
     "transfer_cash",
     "keep",
     "mint",
+    "attest",
+    "endorse",
     "report",
     "timed_report",
 )

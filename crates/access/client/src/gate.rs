@@ -39,9 +39,16 @@ impl Ledger {
     }
 
     /// Stores a signer's `signature` for the outside, if the slot still has that purpose.
-    pub async fn endorse(&self, signer: &SecretKey, slot: &GateSlot, signature: &str) -> Result<()> {
+    pub async fn endorse(
+        &self,
+        signer: &SecretKey,
+        slot: &GateSlot,
+        signature: &str,
+    ) -> Result<()> {
         let (purpose, signature) = (Box::new(slot.purpose.clone()), signature.to_owned());
-        self.execute(signer, Action::Endorse { slot: slot.slot, purpose, signature }).await.map(drop)
+        self.execute(signer, Action::Endorse { slot: slot.slot, purpose, signature })
+            .await
+            .map(drop)
     }
 
     /// Its gate, if it has one. A ledger of release 0.4.0 cannot be asked, and has none.

@@ -6,7 +6,7 @@ use super::{Facts, Finding, listed};
 
 pub(super) fn check(facts: &Facts, id: LedgerId) -> Option<Finding> {
     let ledger = &facts.ledgers[id.index()];
-    let Reopening { unrepaired, needs_activation, .. } = ledger.reopening.as_ref()?;
+    let Reopening { unrepaired, needs_activation, awaits_gate, .. } = ledger.reopening.as_ref()?;
     let is_forgotten = |home: &LedgerId| id == LedgerId::VENUE && facts.is_forgotten(*home);
     let forgotten = facts.deployment.peers_of(LedgerId::VENUE).filter(is_forgotten);
     let awaited = unrepaired.iter().copied().chain(forgotten);
@@ -16,6 +16,9 @@ pub(super) fn check(facts: &Facts, id: LedgerId) -> Option<Finding> {
     if *needs_activation {
         let version = Change::ClosedUntilReopened.since().number();
         steps.push(format!("propose `activate` for each version up to {version}"));
+    }
+    if *awaits_gate {
+        steps.push("propose `gate`, and run its signers until it has recovered".to_owned());
     }
     steps.extend(listed(&Vec::from_iter(names)).map(|it| format!("repair the link with {it}")));
     steps.push("propose `reopen-ledger`".to_owned());

@@ -308,8 +308,12 @@ fn a_closed_ledger_is_named_with_the_steps_that_are_left() {
     let fix = |ledger: usize, unrepaired: Vec<LedgerId>, needs_activation| {
         let mut facts = healthy();
         facts.risk.as_mut().unwrap().pause = (ledger == 0).then_some(Pause::Restored);
-        facts.ledgers[ledger].reopening =
-            Some(Reopening { not_before: Stamp(0), unrepaired, needs_activation });
+        facts.ledgers[ledger].reopening = Some(Reopening {
+            not_before: Stamp(0),
+            unrepaired,
+            needs_activation,
+            awaits_gate: false,
+        });
         let [Finding { code: "ledger_closed", fix, .. }] = &facts.diagnose()[..] else { panic!() };
         fix.clone()
     };

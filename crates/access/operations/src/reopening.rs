@@ -42,6 +42,18 @@ pub async fn require_activated(ledger: &Ledger) -> Result<()> {
     Ok(Refusal::unless(!needs_activation, cause)?)
 }
 
+/// Refuses to repair or reopen a ledger whose gate may still find payments that a restore lost.
+pub async fn require_recovered(ledger: &Ledger) -> Result<()> {
+    let is_recovering =
+        ledger.gate_if_any().await?.is_some_and(|it| it.progress.phase.is_recovering());
+    let name = ledger.name();
+    let cause = format_args!(
+        "the gate of {name} has yet to recover from the restore; `tidewater gate show --ledger {name}` \
+         says what it waits for"
+    );
+    Ok(Refusal::unless(!is_recovering, cause)?)
+}
+
 /// What the operators must still do before `ledger` can be reopened without the `abandoned` peers.
 pub async fn require_repaired(
     client: &Client,
@@ -49,6 +61,7 @@ pub async fn require_repaired(
     abandoned: &[LedgerId],
 ) -> Result<()> {
     let Some(Reopening { unrepaired, .. }) = ledger.reopening().await?.value else { return Ok(()) };
+    require_recovered(ledger).await?;
     let links = ledger.overview().await?.value.links;
     if ledger.id() == LedgerId::VENUE
         && let Some(forgotten) = client.ledgers().get(links.len() + 1)

@@ -59,6 +59,21 @@ impl End {
         }
     }
 
+    /// A collateral ledger's totals and pools, once the pools have paid the debts at its gate.
+    async fn to_be_stated(&self) -> Result<(TotalsByOwner, Vec<Supply>)> {
+        crate::reopening::require_recovered(&self.ledger).await?;
+        let (mut totals, mut supplies) = (self.totals().await?, self.ledger.supply().await?.value);
+        if self.ledger.gate_if_any().await?.is_some() {
+            let debts = self.ledger.gate_backlog(None).await?.value.debts;
+            for GateDebt { owner, asset, amount } in debts {
+                totals.add_paid(owner, asset, amount);
+                let own = supplies.iter_mut().filter(|it| it.asset.id == asset);
+                own.for_each(|it| it.pool -= it.pool.min(amount));
+            }
+        }
+        Ok((totals, supplies))
+    }
+
     /// Its keys, with those of its own replicas' `cards` in their seats.
     fn keys_with(&self, cards: &[Card]) -> Result<KeySet> {
         let own = cards.iter().filter(|it| it.seat_in(&self.view).is_some());
@@ -242,9 +257,9 @@ pub fn read_half(path: &Path, ledger: &Ledger, view: &LedgerView) -> Result<Repa
 /// It is [`Error::Invalid`] if the venue has no sure price for units that differ, as after a restore
 /// that no report has followed. The venue would refuse the statement.
 pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
-    let differences = venue.totals().await?.differences(&home.totals().await?);
+    let (stated, supplies) = home.to_be_stated().await?;
+    let differences = venue.totals().await?.differences(&stated);
     let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
-    let supplies = home.ledger.supply().await?.value;
     let ignores_caps = runs(&venue.ledger, Change::RepairKeepsValues).await?;
     let held_seizures =
         venue.ledger.query(Query::HeldSeizures { after: None }, Consistency::Linearizable).await;

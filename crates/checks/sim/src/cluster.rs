@@ -104,6 +104,9 @@ impl Cluster {
         if setup.has_repairs {
             cluster.add_actor("repairers", Job::User, actors::repairers);
         }
+        if setup.has_gate {
+            cluster.add_actor("custody", Job::User, actors::custody);
+        }
         if setup.has_latecomer {
             cluster.add_actor("latecomer", Job::User, actors::latecomer);
         }

@@ -33,6 +33,8 @@ pub(crate) struct Setup {
     /// Whether links are suspended and repaired, and whether whole ledgers are restored as well.
     pub(crate) has_repairs: bool,
     pub(crate) has_restores: bool,
+    /// Whether one asset comes and goes through a gate.
+    pub(crate) has_gate: bool,
     /// Whether [`LATECOMER`] is added during the run, and then retired.
     pub(crate) has_latecomer: bool,
     /// Whether lagging relays are the only fault, so that no outage excuses a late seizure.
@@ -105,6 +107,9 @@ impl Setup {
         }
         Self {
             seed,
+            has_gate: seed.is_multiple_of(3)
+                && deployment.founding_version.is_some()
+                && !has_only_lag,
             has_latecomer,
             has_only_lag,
             has_last_crash: seed % 16 == 5,

@@ -24,13 +24,14 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| seen.clone().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (26, 17, 15),
+        (26, 17, 17),
         "{:#?}",
         summary.counts
     );
     assert!(summary.counts.contains_key("restores"));
     assert!(summary.counts.contains_key("orders revoked"));
     assert!(summary.counts.contains_key("moves of collateral"));
+    assert!(summary.counts.contains_key("redemptions"));
     assert!(summary.counts["statements Backed"] >= 100, "{:#?}", summary.counts);
     assert!(summary.counts["attested batches"] >= 20, "{:#?}", summary.counts);
     for change in [

@@ -144,9 +144,9 @@ impl Rules for Collateral {
             }
             Query::Totals { after, .. } => Ok(View::Totals(self.totals.by_owner.page(*after))),
             Query::Gate => Ok(View::Gate(self.gate.as_ref().map(|it| it.view(&self.funds).into()))),
-            &Query::GateBacklog { owner } => {
-                Ok(View::GateBacklog(self.gate.as_ref().map(|it| it.backlog(owner)).unwrap_or_default()))
-            }
+            &Query::GateBacklog { owner } => Ok(View::GateBacklog(
+                self.gate.as_ref().map(|it| it.backlog(owner)).unwrap_or_default(),
+            )),
             _ => Err(Refusal::WrongLedger),
         }
     }

@@ -71,7 +71,10 @@ impl Action {
             | Self::FundSubAccount { .. }
             | Self::MoveCollateral { .. }
             | Self::TransferCash { .. } => Version::V4,
-            Self::Attest { .. } | Self::Redeem { .. } | Self::Endorse { .. } | Self::Cover { .. } => Version::V6,
+            Self::Attest { .. }
+            | Self::Redeem { .. }
+            | Self::Endorse { .. }
+            | Self::Cover { .. } => Version::V6,
             Self::ActFor { action, .. } => action.since().max(Version::V4),
             Self::Mint { .. }
             | Self::Transfer { .. }

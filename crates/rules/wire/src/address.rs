@@ -62,7 +62,12 @@ impl Action {
             | (Self::FundSubAccount { account: key, upkeep: Upkeep::Lock { .. } }, _)
             | (Self::ApproveAgent { agent: key, life: Some(_) }, _)
             | (Self::ApproveKeeper { terms: Some(KeeperTerms { key, .. }), .. }, _)
-            | (_, Some(Operation::DrawFund { to: key, .. } | Operation::AssignDeposit { to: key, .. })) => key.check_genuine(),
+            | (
+                _,
+                Some(
+                    Operation::DrawFund { to: key, .. } | Operation::AssignDeposit { to: key, .. },
+                ),
+            ) => key.check_genuine(),
             _ => Ok(()),
         }
     }

@@ -121,8 +121,12 @@ pub struct Redemption {
 pub enum SlotPurpose {
     /// Nothing, so that no payment from before a restore can have it.
     Empty,
-    Pay { redemption: Redemption },
-    Call { call: String },
+    Pay {
+        redemption: Redemption,
+    },
+    Call {
+        call: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -152,7 +156,9 @@ pub enum GatePhase {
     /// The signers must report the outside's log to its end.
     Reading,
     /// The outside must use every slot below `until`, since lost blocks may have issued those.
-    Spending { until: u64 },
+    Spending {
+        until: u64,
+    },
     /// It is done, and waits for the ledger to be reopened.
     Recovered,
 }

@@ -147,9 +147,13 @@ pub enum Refusal {
     NotActivated { needed: u16, active: u16 },
     #[error("group {group} is frozen, since its protection tripped; wait, or protect it again")]
     GroupFrozen { group: GroupId },
-    #[error("the report does not follow the gate's cursor, which is {cursor}, and its last restore; read the gate again")]
+    #[error(
+        "the report does not follow the gate's cursor, which is {cursor}, and its last restore; read the gate again"
+    )]
     CursorMoved { cursor: u64 },
-    #[error("the reserve of this asset is {short} short, and nothing is redeemed until that is covered")]
+    #[error(
+        "the reserve of this asset is {short} short, and nothing is redeemed until that is covered"
+    )]
     ReserveShort { short: Amount },
 }
 

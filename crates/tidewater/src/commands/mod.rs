@@ -75,6 +75,7 @@ commands! {
     Funding(trader::past::Funding),
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
+    Redeem(trader::gate::Redeem),
     Agent(trader::keys::Agent),
     SubAccount(trader::sub_accounts::SubAccount),
     Statement(trader::history::Statement),
@@ -96,6 +97,7 @@ commands! {
     Operator(operator::Operator),
     History(history::History),
     Mint(trader::funds::Mint),
+    Gate(trader::gate::Gate),
     FundPool(trader::funds::FundPool),
 
     // Watching risk

@@ -66,7 +66,7 @@ fn a_statement_with_no_line_has_its_header() {
         writer.history().collateral_statement(ADA, Period::default(), vec![None], &[]).unwrap();
     assert_eq!(
         pieces.flat_map(Result::unwrap).map(char::from).collect::<String>(),
-        "time,block,kind,asset,free_change,locked_change,free,locked,lien,counterparty,payout\n"
+        "time,block,kind,asset,free_change,locked_change,free,locked,lien,counterparty,payout,number,reference\n"
     );
 }
 

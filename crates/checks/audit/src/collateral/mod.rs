@@ -321,7 +321,11 @@ impl Collateral {
             }
             (Action::Attest { report }, _) => self.attest(owner, report, done, out),
             (&Action::Redeem { asset, amount, ref to, fee_max }, &Done::Redeemed { id, fee }) => {
-                self.redeem(Redemption { id, owner, asset, amount, to: to.clone() }, (fee, fee_max), out)
+                self.redeem(
+                    Redemption { id, owner, asset, amount, to: to.clone() },
+                    (fee, fee_max),
+                    out,
+                )
             }
             (Action::Endorse { slot, purpose, .. }, _) => self.endorse(owner, *slot, purpose, out),
             (&Action::Cover { asset, amount }, _) => self.cover(owner, asset, amount, out),
@@ -377,7 +381,12 @@ impl Collateral {
     fn mint(&mut self, signer: Key, asset: AssetId, grants: &[Grant], out: &mut Findings) {
         let is_gated = self.is_gated(asset);
         let stock = self.assets.entry(asset).or_default();
-        require!(out, stock.issuer == Some(signer) && !is_gated, Unauthorised, "{signer} minted asset {asset}");
+        require!(
+            out,
+            stock.issuer == Some(signer) && !is_gated,
+            Unauthorised,
+            "{signer} minted asset {asset}"
+        );
         stock.minted += grants.iter().map(|grant| wide(grant.amount)).sum();
         for grant in grants {
             self.add_free(grant.to, asset, wide(grant.amount), out);

@@ -7,6 +7,7 @@ mod expiries;
 mod extremes;
 mod falls;
 mod false_alarms;
+mod gate;
 mod honest;
 mod losses;
 mod margin_to_free;

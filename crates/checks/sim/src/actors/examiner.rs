@@ -32,6 +32,11 @@ pub(crate) async fn examiner(host: Host, stage: Stage, has_crash: bool) {
     logbook.awaiting("answers to the calls that were open");
     until(|| async { (stage.calls_open.load(Ordering::Relaxed) == 0).then_some(()) }).await;
 
+    if let Some(custody) = &stage.custody {
+        logbook.awaiting("the gate to catch up with the outside, and every redemption to be paid");
+        custody.examine(&user).await;
+    }
+
     for ledger in stage.deployment.ledger_ids() {
         logbook.awaiting(format_args!("ledger{ledger}'s messages to be applied and acknowledged"));
         until(|| links_are_drained(&user, ledger)).await;

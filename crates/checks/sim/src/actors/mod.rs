@@ -1,6 +1,7 @@
 //! Everyone outside the replicas. They use only the public client, as anybody could.
 
 mod activators;
+mod custody;
 mod examiner;
 mod families;
 mod impostor;
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 use wire::{Deployment, Price};
 
 pub(crate) use activators::activators;
+pub(crate) use custody::custody;
 pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
 pub(crate) use laddering::laddering_trader;
@@ -62,6 +64,8 @@ pub(crate) struct Stage {
     calls_open: Arc<AtomicU64>,
     /// How long the operators have just found that they must wait to reopen a restored ledger.
     reopening_wait: Arc<Mutex<Duration>>,
+    /// The outside books, in a seed that has a gate.
+    custody: Option<Arc<custody::Custody>>,
 }
 
 impl Stage {
@@ -79,6 +83,7 @@ impl Stage {
             awaits_latecomer: Arc::new(setup.has_latecomer.into()),
             calls_open: Arc::default(),
             reopening_wait: Arc::default(),
+            custody: custody::Custody::of(setup),
         }
     }
 

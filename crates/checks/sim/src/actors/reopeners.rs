@@ -18,7 +18,7 @@ pub(super) async fn keep_open(host: &host::Host, first: &User, ledger: LedgerId)
         else {
             continue;
         };
-        let Reopening { not_before, unrepaired, needs_activation } = reopening;
+        let Reopening { not_before, unrepaired, needs_activation, awaits_gate } = reopening;
         let is_hasty = user.stage.is_open() && user.random.one_in(4);
         if needs_activation || !(unrepaired.is_empty() || is_hasty) {
             continue;
@@ -27,7 +27,8 @@ pub(super) async fn keep_open(host: &host::Host, first: &User, ledger: LedgerId)
             let mut wait = user.stage.reopening_wait.lock();
             *wait = Duration::from(not_before.since(at.stamp)).max(*wait);
         }
-        if at.stamp > not_before || is_hasty {
+        // The ledger can refuse for a gate that it knows of, but not for one that its backup lacks.
+        if (at.stamp > not_before || is_hasty) && (awaits_gate || user.may_repair(ledger).await) {
             let abandoned = if user.random.one_in(2) { unrepaired } else { vec![] };
             let ledgers = user.stage.deployment.ledgers.len() as u16;
             send(user.clone(), ledger, Operation::Reopen { ledgers, abandoned }).await;

@@ -90,6 +90,7 @@ async fn plan(user: &User, home: LedgerId, attempt: usize) -> Option<Vec<(Ledger
     if links.iter().all(|link| link.frozen.is_none() && link.lane_epoch == links[0].lane_epoch) {
         return None;
     }
+    user.may_repair(home).await.then_some(())?;
     let epoch = links.iter().map(|it| it.own_epoch.max(it.peer_epoch)).max()? + EPOCHS_AHEAD;
     let keys = |ledger| key_set(&repair_keys(home, attempt), ledger);
     let half = |((ledger, peer), (restores, block)): (_, (Vec<_>, _))| {

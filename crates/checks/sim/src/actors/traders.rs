@@ -331,7 +331,12 @@ impl Trader {
 
 /// Has the asset's issuer give `to` more than it will need.
 pub(super) async fn mint(user: &User, asset: &Asset, to: Key) -> Option<Done> {
-    let grants = vec![Grant { to, amount: Amount::whole(100_000) }];
+    let amount = Amount::whole(100_000);
+    if let Some(custody) = user.stage.custody.as_ref().filter(|it| it.backs(asset)) {
+        custody.deposit(user, to, amount).await;
+        return Some(Done::Accepted);
+    }
+    let grants = vec![Grant { to, amount }];
     user.act(
         asset.ledger,
         &key("issuer", asset.ledger, 0),

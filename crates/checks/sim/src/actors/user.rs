@@ -36,6 +36,14 @@ impl User {
         &self.client.ledgers()[ledger.index()]
     }
 
+    /// Whether `ledger` has no gate that must recover before it is repaired or reopened.
+    pub(super) async fn may_repair(&self, ledger: LedgerId) -> bool {
+        match &self.stage.custody {
+            Some(custody) => custody.allows_repair(self, ledger).await,
+            None => true,
+        }
+    }
+
     /// Runs `work` in the background. The run cannot end until it has.
     pub(super) fn begin(&self, work: impl Future<Output: Send> + Send + 'static) {
         let calls_open = self.stage.calls_open.clone();

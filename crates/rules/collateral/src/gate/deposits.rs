@@ -21,7 +21,9 @@ impl Change<'_> {
             (None, _) => ParkingCause::UngatedAsset,
             (Some(terms), _) if amount < terms.minimum.max(Amount(1)) => ParkingCause::TooSmall,
             (_, None) => ParkingCause::NoAccount,
-            (Some(terms), _) if !self.gate.books(asset).has_room(supply, amount, terms.allowance) => {
+            (Some(terms), _)
+                if !self.gate.books(asset).has_room(supply, amount, terms.allowance) =>
+            {
                 ParkingCause::PastAllowance
             }
             (_, Some(owner)) => {

@@ -1,5 +1,6 @@
 //! A collateral ledger, driven block by block through its public interface.
 
+mod gate;
 mod keepers;
 mod liens;
 mod limits;

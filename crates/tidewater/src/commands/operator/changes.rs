@@ -8,6 +8,7 @@ use operations::proposal::VERSIONS_WAIT;
 use operations::{Card, files, founding, reopening, repair};
 use wire::*;
 
+use super::gate::GateChange;
 use super::membership::MembershipChange;
 use super::terms::{AssetChange, VenueChange};
 use super::{assets, read_cards};
@@ -22,6 +23,8 @@ pub enum Change {
     OfAsset(AssetChange),
     #[command(flatten)]
     OfLedgers(MembershipChange),
+    #[command(flatten)]
+    OfGate(GateChange),
     /// On an asset's own ledger: set its minimum balance, which should be worth at most $1
     #[command(after_help = "Example:\n  tidewater operator propose … minimum-balance FERRO 0.005")]
     MinimumBalance {
@@ -107,6 +110,7 @@ impl Change {
         Ok(match self {
             Self::AtVenue(change) => change.operation(client, ledger).await?,
             Self::OfAsset(change) => change.operation(client, ledger).await?,
+            Self::OfGate(change) => change.operation(ledger).await?,
             Self::OfLedgers(change) => {
                 require_venue(client, ledger)?;
                 change.operation(client, &view)?
@@ -167,6 +171,7 @@ impl Change {
                 repair::require_epoch_free(client, ledger.id(), &half).await?;
                 repair::require_no_epoch_taken(client, &view, &half).await?;
                 reopening::require_activated(ledger).await?;
+                reopening::require_recovered(ledger).await?;
                 Operation::RepairLink { repair: Box::new(half) }
             }
             Self::ReopenLedger { abandon } => {

@@ -4,6 +4,7 @@ mod assets;
 mod catalog;
 mod changes;
 mod disks;
+mod gate;
 mod links;
 mod membership;
 mod names;

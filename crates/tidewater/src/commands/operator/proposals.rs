@@ -141,6 +141,7 @@ impl Submit {
         // A half of another link's repair may have run while this one was being signed.
         if let Operation::RepairLink { repair: half } = proposal.operation() {
             operations::repair::require_epoch_free(&client, ledger.id(), half).await?;
+            reopening::require_recovered(ledger).await?;
             if ledger.id() == wire::LedgerId::VENUE {
                 let venue = ledger.overview().await?.value;
                 operations::repair::require_no_epoch_taken(&client, &venue, half).await?;

@@ -6,7 +6,7 @@ use risk::{Forecast, Scenario, VenueCopy};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wire::stream::Consistency;
-use wire::{FeeTier, KeySet, LedgerId, Operation, Query, Usd, View};
+use wire::{FeeTier, GateTerms, KeySet, LedgerId, Operation, Query, Usd, View};
 
 use crate::commands::risk::what_if::describe;
 use crate::output::table;
@@ -164,6 +164,16 @@ fn values(operation: &Operation, view: &View) -> Option<[Value; 2]> {
         }
         (Operation::SetMinimumBalance { amount, .. }, View::MinimumBalance(old)) => {
             one("minimum_balance", json!(old), json!(amount))
+        }
+        (Operation::SetGate { terms, cursor }, View::Gate(gate)) => {
+            let flat = |terms: &GateTerms, cursor: Option<u64>| {
+                let mut fields = json!(terms);
+                let assets = terms.assets.iter().map(|it| json!(it).to_string());
+                (fields["assets"], fields["cursor"]) = (assets.collect(), json!(cursor));
+                fields
+            };
+            let old = gate.as_ref().map(|it| flat(&it.terms, cursor.and(Some(it.progress.cursor))));
+            [json!(old), flat(terms, *cursor)]
         }
         (Operation::RotateKeys { keys }, View::LinkKeys(known)) => {
             one("link_keys", json!(known.latest), json!(keys))

@@ -1,8 +1,6 @@
 //! `tidewater what-if`: runs a scenario on a copy of the venue.
 
-use std::fmt::Display;
 use std::path::PathBuf;
-use std::str::FromStr;
 
 use operations::proposal::Proposal;
 use risk::{ACCOUNTS_USUAL, Affected, Forecast, Move, PriceMove, Scenario, Seized, VenueCopy};
@@ -11,7 +9,7 @@ use wire::{Doubt, LedgerId, Refusal, Span, Usd};
 use super::dollars;
 use crate::failure::Outcome;
 use crate::output::{Output, or_dash, table};
-use crate::target::{DeploymentFile, require_once_each};
+use crate::target::{DeploymentFile, named, require_once_each};
 
 const PRICES_SHOWN: usize = 8;
 
@@ -48,11 +46,6 @@ pub struct WhatIf {
     limit: usize,
     #[command(flatten)]
     deployment: DeploymentFile,
-}
-
-fn named<T: FromStr<Err: Display>>(text: &str) -> Result<(String, T), String> {
-    let (name, value) = text.split_once('=').ok_or("write a name, then = and a value")?;
-    Ok((name.to_owned(), value.parse().map_err(|error: T::Err| error.to_string())?))
 }
 
 fn percent(text: &str) -> Result<Move, &'static str> {

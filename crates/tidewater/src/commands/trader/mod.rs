@@ -7,6 +7,7 @@ mod credit;
 pub mod debts;
 pub mod explain;
 pub mod funds;
+pub mod gate;
 pub mod history;
 pub mod keeper;
 pub mod keys;

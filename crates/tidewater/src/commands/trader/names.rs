@@ -68,11 +68,16 @@ pub struct Labels {
 }
 
 impl Labels {
+    /// The names in the deployment file.
+    pub fn of_file(client: &Client) -> Self {
+        Self { names: client.names(), priced_assets: vec![] }
+    }
+
     /// The names in the deployment file, and any later ones if the venue answers.
     pub async fn read(client: &Client) -> Self {
         let mut names = client.names();
         let Ok(Ok(listings)) = timeout(READ_WAIT, client.venue().listings()).await else {
-            return Self { names, priced_assets: vec![] };
+            return Self::of_file(client);
         };
         let listed = Names::from(&listings.value);
         match names.conflict_with(&listed) {

@@ -5,6 +5,7 @@ mod backups;
 mod changes;
 pub mod disasters;
 mod founding;
+mod gate;
 mod maintenance;
 mod membership;
 mod restored;

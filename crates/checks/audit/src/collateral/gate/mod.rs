@@ -233,7 +233,12 @@ impl Collateral {
                 Event::Gate { entry } => {
                     let due = due.next().map(|it| GateEntry { free: entry.free, ..it });
                     let is_due = due.as_ref() == Some(entry);
-                    require!(out, is_due, WrongGate, "the gate recorded {entry:?}, and not {due:?}");
+                    require!(
+                        out,
+                        is_due,
+                        WrongGate,
+                        "the gate recorded {entry:?}, and not {due:?}"
+                    );
                 }
                 Event::GateMoved { progress: said } => progress = Some(&**said),
                 _ => {}

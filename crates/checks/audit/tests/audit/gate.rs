@@ -1,0 +1,272 @@
+//! A gate beside the real venue: sound histories are clean, and a gate that strays is caught.
+
+use fixtures::{Outside, gate_terms, key};
+use tidewater_audit::Check;
+use wire::*;
+
+use crate::repairs::{NO_LIMIT, reports};
+use crate::saved::resume_after;
+use crate::tape::{Tape, change};
+use crate::world::*;
+use crate::wrong_venues::{catches, long_and_short};
+
+struct Gated {
+    world: World,
+    outside: Outside,
+}
+
+impl Gated {
+    /// "short" has gained 500 from "long", and has no lien on the gate's ledger.
+    fn new() -> Self {
+        let mut world = long_and_short(Version::CURRENT, |_| ());
+        world.marks[0] = Price::whole(95);
+        world.lock(&trader("long"), COINS, 1_000, Span::hours(2));
+        world.pass(3);
+        world.trade(&trader("short"), &trader("long"), 100);
+        let lien = LienId { ledger: FIRST, serial: 2 };
+        world.run(VENUE, &trader("short"), Action::Release { lien, amount: None }).unwrap();
+        world.pass(3);
+        let mut gated = Self { world, outside: Outside::default() };
+        gated.outside.held.insert(DOLLARS, Amount::whole(51_100));
+        gated.confirm();
+        gated.redeem("short", 49_999);
+        gated
+    }
+
+    /// Two of three signers must agree, and a redemption costs 1.
+    fn confirm(&mut self) {
+        let mut terms = gate_terms(&self.world.tape.deployment.assets[0], 3, Amount::whole(9_000));
+        (terms.assets[0].fee, terms.fees_to) = (Amount::whole(1), Some(trader("carrier").public()));
+        self.world
+            .operate(FIRST, Operation::SetGate { terms: terms.into(), cursor: None })
+            .unwrap();
+    }
+
+    fn gate(&self) -> GateView {
+        let Ok(View::Gate(Some(gate))) = self.world.collateral[0].query(&Query::Gate) else {
+            panic!()
+        };
+        *gate
+    }
+
+    fn run_bridge(&mut self, pays: bool) {
+        loop {
+            self.gate().slots.iter().for_each(|it| self.outside.approve(it));
+            while self.outside.use_slot(0, pays) {}
+            let Some(report) = self.outside.report(&self.gate(), 3) else { return };
+            for signer in [0, 2].map(|seat| key("signer", FIRST, seat)) {
+                self.world
+                    .run(FIRST, &signer, Action::Attest { report: report.clone().into() })
+                    .unwrap();
+            }
+        }
+    }
+
+    fn deposit(&mut self, to: impl ToString, whole: u64) {
+        self.outside.deposit(DOLLARS, to, Amount::whole(whole));
+        self.run_bridge(true);
+    }
+
+    fn ask_to_redeem(&mut self, name: &str, whole: u64) {
+        let (amount, fee_max) = (Amount::whole(whole), Amount::whole(1));
+        let redeem = Action::Redeem { asset: DOLLARS, amount, to: "a bank".into(), fee_max };
+        self.world.run(FIRST, &trader(name), redeem).unwrap();
+    }
+
+    fn redeem(&mut self, name: &str, whole: u64) {
+        self.ask_to_redeem(name, whole);
+        self.run_bridge(true);
+    }
+
+    fn pay_out(&mut self, whole: i128) {
+        let payout =
+            Action::Payout { asset: DOLLARS, value: Usd::whole(whole), cut_max: Rate::ZERO };
+        self.world.run(VENUE, &trader("short"), payout).unwrap();
+        self.world.pass(3);
+    }
+
+    fn collect_from_long(&mut self) {
+        let lien = LienId { ledger: FIRST, serial: 1 };
+        self.world.run(VENUE, &trader("long"), Action::PayDebt { lien, value: None }).unwrap();
+        self.world.pass(3);
+    }
+
+    fn recover_from(&mut self, backup: &Backup) {
+        self.world.restore(backup);
+        self.confirm();
+        self.run_bridge(true);
+        self.world.repair(FIRST, NO_LIMIT);
+    }
+
+    fn cash(&self, account: Key) -> Usd {
+        let Ok(View::Margin(margin)) = self.world.venue.query(&Query::Margin { account }) else {
+            panic!()
+        };
+        margin.cash
+    }
+
+    /// Requires clean audits and a true reserve, and returns how short that is.
+    fn short(&mut self) -> Amount {
+        self.world.read_all(&[trader("short").public()]);
+        reports(&self.world).into_iter().for_each(|report| assert_eq!(report.violations, []));
+        let books = self.gate().books[0];
+        assert_eq!(books.reserve, self.outside.held[&DOLLARS]);
+        books.short()
+    }
+}
+
+/// It has every kind of entry that needs no restore.
+fn story() -> World {
+    let mut gated = Gated::new();
+    let short = trader("short").public();
+    gated.deposit(short, 300);
+    gated.deposit(short, 8_000);
+    gated.deposit("nobody", 20);
+    let assign = Operation::AssignDeposit {
+        asset: DOLLARS,
+        deposit: 3,
+        to: short,
+        amount: Amount::whole(15),
+    };
+    gated.world.operate(FIRST, assign).unwrap();
+    [10, 20, 30].into_iter().for_each(|it| gated.ask_to_redeem("short", it));
+    gated.run_bridge(false);
+    gated.ask_to_redeem("short", 40);
+    let redemption = Redemption {
+        id: 99,
+        owner: short,
+        asset: DOLLARS,
+        amount: Amount::whole(7),
+        to: "a thief".into(),
+    };
+    gated.outside.approve(&GateSlot {
+        purpose: SlotPurpose::Pay { redemption },
+        ..gated.gate().slots[0].clone()
+    });
+    gated.run_bridge(true);
+    gated
+        .world
+        .run(FIRST, &trader("short"), Action::Cover { asset: DOLLARS, amount: Amount::whole(7) })
+        .unwrap();
+    gated.run_bridge(true);
+    assert_eq!(gated.short(), Amount::ZERO);
+    gated.world
+}
+
+#[test]
+fn an_audit_that_resumes_anywhere_follows_the_gate() {
+    let tape = story().tape;
+    for count in tape.records.len() - 30..tape.records.len() {
+        assert_eq!(resume_after(&tape, count).violations, [], "after {count}");
+    }
+}
+
+#[test]
+fn a_gate_that_strays_is_caught() {
+    use GateEntryKind::*;
+    let world = story();
+    fn attests(tape: &mut Tape) -> Vec<&mut Record> {
+        let is_report = |it: &Signed| matches!(it.command.action, Action::Attest { .. });
+        tape.of(FIRST).filter(|it| it.block.commands.iter().any(is_report)).collect()
+    }
+    catches(&world, Check::WrongGate, "and not Attested { votes: 1, applied: false }", |tape| {
+        attests(tape)[0].effects.receipts[0].outcome =
+            Ok(Done::Attested { votes: 2, applied: true })
+    });
+    catches(&world, Check::WrongGate, "counted, with the cursor at 1", |tape| {
+        let mut records = attests(tape);
+        records[2].block.commands[0].command.action =
+            records[0].block.commands[0].command.action.clone();
+    });
+    catches(&world, Check::Unauthorised, "signed for the gate", |tape| {
+        attests(tape)[0].block.commands[0].command.signer = trader("long").public()
+    });
+    catches(
+        &world,
+        Check::WrongGate,
+        r#"reference: "in 2" })"#,
+        |tape| change!(tape, FIRST, Event::Gate { entry } if entry.kind == DepositParked => entry.kind = Deposit),
+    );
+    catches(
+        &world,
+        Check::WrongGate,
+        r#"slot: Some(2), reference: "a bank" }"#,
+        |tape| change!(tape, FIRST, Event::Gate { entry } if entry.kind == RedemptionIssued => entry.slot = Some(2)),
+    );
+    catches(&world, Check::NotConserved, "and should have 1", |tape| {
+        let record = tape.record_with(
+            FIRST,
+            |it| matches!(it, Event::Gate { entry } if entry.kind == FeeEarned),
+        );
+        let carrier = trader("carrier").public();
+        record
+            .effects
+            .events
+            .retain(|it| !matches!(it, Event::Balance { owner, .. } if *owner == carrier));
+    });
+}
+
+#[test]
+fn the_repair_does_not_credit_a_winner_again_for_a_payout_that_it_has_redeemed() {
+    let mut gated = Gated::new();
+    gated.collect_from_long();
+    let backup = gated.world.back_up(FIRST);
+    gated.pay_out(100);
+    gated.redeem("short", 99);
+    let fund = gated.cash(Key::FUND);
+    gated.recover_from(&backup);
+    // The fee was a lost transfer, so it goes back to its payer.
+    assert_eq!(
+        [gated.cash(trader("short").public()), gated.cash(Key::FUND)],
+        [Usd::whole(401), fund]
+    );
+    assert_eq!(gated.short(), Amount::ZERO);
+    catches(&gated.world, Check::WrongRepair, "while its gate was Reading", |tape| {
+        let records = tape
+            .of(FIRST)
+            .skip_while(|it| !matches!(it.effects.events.first(), Some(Event::Restored { .. })));
+        for command in records.flat_map(|it| &mut it.block.commands) {
+            if let Action::Attest { report } = &mut command.command.action {
+                report.at_end = false;
+            }
+        }
+    });
+}
+
+#[test]
+fn if_the_seizure_behind_that_payout_is_lost_too_the_fund_gets_what_covers_the_reserve() {
+    let mut gated = Gated::new();
+    let (backup, fund) = (gated.world.back_up(FIRST), gated.cash(Key::FUND));
+    gated.collect_from_long();
+    gated.pay_out(100);
+    gated.redeem("short", 99);
+    gated.recover_from(&backup);
+    assert_eq!(gated.cash(trader("short").public()), Usd::whole(401));
+    assert_eq!((gated.short(), gated.cash(Key::FUND) - fund), (Amount::whole(99), Usd::whole(99)));
+
+    gated.collect_from_long();
+    let (asset, to) = (DOLLARS, trader("operator"));
+    gated
+        .world
+        .operate(VENUE, Operation::DrawFund { asset, value: Usd::whole(99), to: to.public() })
+        .unwrap();
+    gated.world.pass(3);
+    gated.world.run(FIRST, &to, Action::Cover { asset, amount: Amount::whole(99) }).unwrap();
+    assert_eq!(gated.short(), Amount::ZERO);
+}
+
+#[test]
+fn a_debt_from_a_lost_transfer_is_a_shortfall_at_the_venue() {
+    let mut gated = Gated::new();
+    gated.collect_from_long();
+    gated.deposit(trader("long").public(), 300);
+    let (backup, account) = (gated.world.back_up(FIRST), trader("friend").public());
+    let gift = Action::Transfer { asset: DOLLARS, to: account, amount: Amount::whole(201) };
+    gated.world.run(FIRST, &trader("long"), gift).unwrap();
+    gated.redeem("friend", 200);
+    gated.recover_from(&backup);
+    let page = gated.world.venue.query(&Query::Shortfalls { after: None });
+    let Ok(View::Shortfalls(page)) = page else { panic!("{page:?}") };
+    assert_eq!(page.shortfalls, [Shortfall { account, value: Usd::whole(200) }]);
+    assert_eq!(gated.short(), Amount::ZERO);
+}
