@@ -47,7 +47,7 @@ def running_bridge(cluster):
 
 
 def free(client):
-    return sum(it.free for it in client.collateral().balances)
+    return sum(it.free for it in client.collateral().free)
 
 
 def held(books, account):

@@ -565,6 +565,40 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/ledgers/{ledger}/gate": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A collateral ledger's gate: its terms, its cursor, its totals and the slots that wait to be paid */
+        get: operations["gate"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/ledgers/{ledger}/gate/backlog": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** What waits at a gate: redemptions with no slot yet, parked deposits and debts */
+        get: operations["gate_backlog"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledgers/{ledger}/holdings/{owner}": {
         parameters: {
             query?: never;
@@ -1290,6 +1324,29 @@ export interface components {
             orders: components["schemas"]["Revocation"][];
             /** @enum {string} */
             type: "revoke";
+        } | {
+            report: components["schemas"]["GateReport"];
+            /** @enum {string} */
+            type: "attest";
+        } | {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            fee_max: components["schemas"]["Amount"];
+            to: string;
+            /** @enum {string} */
+            type: "redeem";
+        } | {
+            purpose: components["schemas"]["SlotPurpose"];
+            signature: string;
+            /** Format: u-int64 */
+            slot: number;
+            /** @enum {string} */
+            type: "endorse";
+        } | {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            /** @enum {string} */
+            type: "cover";
         };
         /** @description A collateral ledger that joined after the founding, as the venue records it. */
         AddedLedger: {
@@ -1793,6 +1850,18 @@ export interface components {
             skipped: components["schemas"]["Priced"][];
             /** @enum {string} */
             type: "partly_reported";
+        } | {
+            applied: boolean;
+            /** @enum {string} */
+            type: "attested";
+            /** Format: u-int8 */
+            votes: number;
+        } | {
+            fee: components["schemas"]["Amount"];
+            /** Format: u-int64 */
+            id: number;
+            /** @enum {string} */
+            type: "redeemed";
         };
         /** @description Why nothing fills, is seized or is paid out at a price. */
         Doubt: {
@@ -1814,6 +1883,11 @@ export interface components {
             stamp: components["schemas"]["Stamp"];
             /** Format: u-int64 */
             term: number;
+        };
+        /** @description A signer's signature for the outside. The ledger does not check it. */
+        Endorsement: {
+            signature: string;
+            signer: components["schemas"]["Key"];
         };
         /** @description One event, and the block that it happened in. */
         Entry: {
@@ -2073,6 +2147,14 @@ export interface components {
             protection?: components["schemas"]["Protection"] | null;
             /** @enum {string} */
             type: "group_protected";
+        } | {
+            entry: components["schemas"]["GateEntry"];
+            /** @enum {string} */
+            type: "gate";
+        } | {
+            progress: components["schemas"]["GateProgress"];
+            /** @enum {string} */
+            type: "gate_moved";
         };
         /** @description `amount` is claimed on liens that expire within `within`. */
         Expiring: {
@@ -2336,6 +2418,193 @@ export interface components {
             stamp: components["schemas"]["Stamp"];
             /** @description Whether its block was lost when the venue was restored from a backup. */
             undone: boolean;
+        };
+        GateAsset: {
+            /** @description A deposit is parked if it would take the supply and the unpaid redemptions past this. */
+            allowance: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            /** @description What each redemption costs on top of its amount. It is not refunded. */
+            fee: components["schemas"]["Amount"];
+            /** @description A smaller deposit is parked, and a smaller redemption is refused. */
+            minimum: components["schemas"]["Amount"];
+        };
+        /** @description What waits at a gate. */
+        GateBacklog: {
+            debts: components["schemas"]["GateDebt"][];
+            parked: components["schemas"]["ParkedDeposit"][];
+            /** @description The redemptions that have no slot yet, oldest first. */
+            queued: components["schemas"]["Redemption"][];
+        };
+        /** @description One asset's totals at the gate. */
+        GateBooks: {
+            asset: components["schemas"]["AssetId"];
+            burned: components["schemas"]["Amount"];
+            /** @description The units that the gate has ever minted and burned. They wrap around at 2⁶⁴ millionths. */
+            credited: components["schemas"]["Amount"];
+            /** @description The supply, with what is parked and unpaid. */
+            owed: components["schemas"]["Amount"];
+            parked: components["schemas"]["Amount"];
+            payable?: components["schemas"]["Amount"] | null;
+            /** @description What the outside holds, going by the reports. While it is under `owed`, nothing is redeemed. */
+            reserve: components["schemas"]["Amount"];
+            /** @description Redemptions that the outside has not been reported to have paid. */
+            unpaid: components["schemas"]["Amount"];
+        };
+        /** @description What the outside paid `owner` in blocks that a restore lost, and the gate could not burn. */
+        GateDebt: {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            owner: components["schemas"]["Key"];
+        };
+        /** @description One thing that the gate did with `amount` of an asset. */
+        GateEntry: {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            /** @description The owner's free balance afterwards. */
+            free: components["schemas"]["Amount"];
+            kind: components["schemas"]["GateEntryKind"];
+            /**
+             * Format: u-int64
+             * @description The deposit's number or the redemption's id, if it is about one.
+             */
+            number?: number | null;
+            owner?: components["schemas"]["Key"] | null;
+            /** @description The outside's reference. Until a redemption has one, this is its destination. */
+            reference: string;
+            /** Format: u-int64 */
+            slot?: number | null;
+        };
+        /** @enum {string} */
+        GateEntryKind: "deposit" | "deposit_parked" | "deposit_assigned" | "redemption" | "redemption_fee" | "fee_earned" | "redemption_issued" | "redemption_paid" | "redemption_refunded" | "redemption_forgotten" | "debt_burned" | "debt_passed" | "unknown_payment" | "reserve_covered";
+        GateIfAny: components["schemas"]["GateView"] | null;
+        GateItem: {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            reference: string;
+            to: string;
+            /** @enum {string} */
+            type: "deposit";
+        } | {
+            redemption?: components["schemas"]["Redemption"] | null;
+            reference: string;
+            /** Format: u-int64 */
+            slot: number;
+            succeeded: boolean;
+            /** @enum {string} */
+            type: "used";
+        } | {
+            call: string;
+            /** @enum {string} */
+            type: "call";
+        };
+        /** @description Where a gate is in its recovery from a restore. */
+        GatePhase: {
+            /** @enum {string} */
+            type: "open";
+        } | {
+            /** @enum {string} */
+            type: "unconfirmed";
+        } | {
+            /** @enum {string} */
+            type: "reading";
+        } | {
+            /** @enum {string} */
+            type: "spending";
+            /** Format: u-int64 */
+            until: number;
+        } | {
+            /** @enum {string} */
+            type: "recovered";
+        };
+        /** @description How far a gate has followed the outside. */
+        GateProgress: {
+            /** Format: u-int64 */
+            cursor: number;
+            /**
+             * Format: u-int64
+             * @description How many deposits have been reported. They are numbered from 1.
+             */
+            deposits: number;
+            mark: string;
+            /**
+             * Format: u-int64
+             * @description The first slot that has not been reported as used.
+             */
+            next_slot: number;
+            phase: components["schemas"]["GatePhase"];
+            /** @description The stamp of the ledger's last restore, or 0. */
+            restore: components["schemas"]["Stamp"];
+        };
+        /** @description A part of the outside's log. It takes effect once enough signers have sent the very same. */
+        GateReport: {
+            /**
+             * Format: u-int64
+             * @description The gate's cursor.
+             */
+            after: number;
+            /** @description Whether the log had nothing final after `upto`. */
+            at_end: boolean;
+            items: components["schemas"]["GateItem"][];
+            /** @description Anything that names that position, such as a block's hash. The gate only keeps it. */
+            mark: string;
+            /** @description What the outside held at `upto`, for any of its assets. */
+            reserves: components["schemas"]["GateReserve"][];
+            /** @description The gate's `restore`, which the signer read before it read the log. */
+            restore: components["schemas"]["Stamp"];
+            /**
+             * Format: u-int64
+             * @description The position in the log that `items` reach, which becomes the cursor.
+             */
+            upto: number;
+        };
+        GateReserve: {
+            asset: components["schemas"]["AssetId"];
+            held: components["schemas"]["Amount"];
+            payable?: components["schemas"]["Amount"] | null;
+        };
+        GateSlot: {
+            endorsements: components["schemas"]["Endorsement"][];
+            purpose: components["schemas"]["SlotPurpose"];
+            /** Format: u-int64 */
+            slot: number;
+        };
+        /** @description What a ledger's operators decide about its gate. */
+        GateTerms: {
+            /** @description In order of id. These refuse `mint`, and none can be taken out again. */
+            assets: components["schemas"]["GateAsset"][];
+            fees_to?: components["schemas"]["Key"] | null;
+            /**
+             * Format: u-int64
+             * @description The outside's next slot when the gate was first set. It never changes.
+             */
+            first_slot: number;
+            signers: components["schemas"]["Key"][];
+            /**
+             * Format: u-int8
+             * @description How many signers must send the same report. It is more than half of them.
+             */
+            threshold: number;
+            /**
+             * Format: u-int16
+             * @description How many slots may be issued past the last that was reported as used. It never changes.
+             */
+            window: number;
+        };
+        GateView: {
+            books: components["schemas"]["GateBooks"][];
+            /** @description The calls that wait for a slot. */
+            calls: string[];
+            progress: components["schemas"]["GateProgress"];
+            /** @description From `next_slot` on, in order. */
+            slots: components["schemas"]["GateSlot"][];
+            terms: components["schemas"]["GateTerms"];
+            /** @description The reports that wait for more signers. */
+            votes: components["schemas"]["GateVote"][];
+        };
+        GateVote: {
+            /** @description The digest of its last report. */
+            report: components["schemas"]["Hash"];
+            signer: components["schemas"]["Key"];
         };
         /** @description One recipient of newly minted units. */
         Grant: {
@@ -3060,6 +3329,20 @@ export interface components {
             ledgers: number;
             /** @enum {string} */
             type: "reopen";
+        } | {
+            /** Format: u-int64 */
+            cursor?: number | null;
+            terms: components["schemas"]["GateTerms"];
+            /** @enum {string} */
+            type: "set_gate";
+        } | {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            /** Format: u-int64 */
+            deposit: number;
+            to: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "assign_deposit";
         };
         /**
          * @description Why an open order changed.
@@ -3283,6 +3566,22 @@ export interface components {
              */
             next?: number | null;
         };
+        /** @description Tokens that arrived and could not be credited. Operators assign them. */
+        ParkedDeposit: {
+            /** @description What has not been assigned yet. */
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            cause: components["schemas"]["ParkingCause"];
+            /**
+             * Format: u-int64
+             * @description The deposit's number. Dust, and deposits that found the list full, are together under 0.
+             */
+            deposit: number;
+            reference: string;
+            to: string;
+        };
+        /** @enum {string} */
+        ParkingCause: "ungated_asset" | "too_small" | "no_account" | "past_allowance" | "together";
         /**
          * @description Why nothing fills, and nothing is seized, released or paid out.
          * @enum {string}
@@ -3601,6 +3900,13 @@ export interface components {
         } | {
             /** @enum {string} */
             type: "unreturned";
+        } | {
+            /** @enum {string} */
+            type: "gate";
+        } | {
+            owner?: components["schemas"]["Key"] | null;
+            /** @enum {string} */
+            type: "gate_backlog";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -3667,6 +3973,22 @@ export interface components {
                 items: components["schemas"]["Claim"][];
                 next?: components["schemas"]["LienId"] | null;
             };
+        };
+        /** @description A value, and the block that it was read at. */
+        Read_GateBacklog: {
+            at: components["schemas"]["BlockInfo"];
+            /** @description What waits at a gate. */
+            value: {
+                debts: components["schemas"]["GateDebt"][];
+                parked: components["schemas"]["ParkedDeposit"][];
+                /** @description The redemptions that have no slot yet, oldest first. */
+                queued: components["schemas"]["Redemption"][];
+            };
+        };
+        /** @description A value, and the block that it was read at. */
+        Read_GateIfAny: {
+            at: components["schemas"]["BlockInfo"];
+            value: components["schemas"]["GateView"] | null;
         };
         /** @description A value, and the block that it was read at. */
         Read_Holdings: {
@@ -3889,6 +4211,18 @@ export interface components {
             error?: string | null;
             ledger: components["schemas"]["LedgerId"];
             name: string;
+        };
+        /** @description Units that were burned, for the outside to pay to `to`. */
+        Redemption: {
+            amount: components["schemas"]["Amount"];
+            asset: components["schemas"]["AssetId"];
+            /**
+             * Format: u-int64
+             * @description Never reused, even after a restore.
+             */
+            id: number;
+            owner: components["schemas"]["Key"];
+            to: string;
         };
         Refusal: {
             message: string;
@@ -4125,9 +4459,20 @@ export interface components {
             /** @enum {string} */
             code: "group_frozen";
             group: components["schemas"]["GroupId"];
+        } | {
+            /** @enum {string} */
+            code: "cursor_moved";
+            /** Format: u-int64 */
+            cursor: number;
+        } | {
+            /** @enum {string} */
+            code: "reserve_short";
+            short: components["schemas"]["Amount"];
         });
         /** @description What a closed ledger waits for before it can be [reopened](Operation::Reopen). */
         Reopening: {
+            /** @description Whether its gate has yet to recover, which must come before the repair. */
+            awaits_gate: boolean;
             /** @description Whether its backup was from before version 6, which it must activate first. */
             needs_activation: boolean;
             /** @description Only a block with a later stamp can reopen it. */
@@ -4477,6 +4822,19 @@ export interface components {
         };
         /** @description A number of contracts. A position is negative when short; an order is always positive. */
         Size: string;
+        /** @description What the outside is to use a slot for. */
+        SlotPurpose: {
+            /** @enum {string} */
+            type: "empty";
+        } | {
+            redemption: components["schemas"]["Redemption"];
+            /** @enum {string} */
+            type: "pay";
+        } | {
+            call: string;
+            /** @enum {string} */
+            type: "call";
+        };
         /** @description A duration such as `250ms`, `2h` or `1h 30m`. */
         Span: string;
         /**
@@ -4536,7 +4894,7 @@ export interface components {
             /** @enum {string} */
             type: "pool";
         };
-        /** @description `minted` = `free` + `locked` + `pool`. */
+        /** @description `minted` = `free` + `locked` + `pool`. It is net of what the gate has burned. */
         Supply: {
             asset: components["schemas"]["Asset"];
             free: components["schemas"]["Amount"];
@@ -4828,6 +5186,14 @@ export interface components {
             /** @enum {string} */
             type: "unreturned";
             value: components["schemas"]["Unreturned"][];
+        } | {
+            /** @enum {string} */
+            type: "gate";
+            value: components["schemas"]["GateView"] | null;
+        } | {
+            /** @enum {string} */
+            type: "gate_backlog";
+            value: components["schemas"]["GateBacklog"];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -4916,6 +5282,7 @@ export type DigestPrefix = components['schemas']['DigestPrefix'];
 export type Done = components['schemas']['Done'];
 export type Doubt = components['schemas']['Doubt'];
 export type Echo = components['schemas']['Echo'];
+export type Endorsement = components['schemas']['Endorsement'];
 export type Entry = components['schemas']['Entry'];
 export type Event = components['schemas']['Event'];
 export type Expiring = components['schemas']['Expiring'];
@@ -4936,6 +5303,22 @@ export type Freeze = components['schemas']['Freeze'];
 export type FreezeCause = components['schemas']['FreezeCause'];
 export type Frontier = components['schemas']['Frontier'];
 export type FundingRate = components['schemas']['FundingRate'];
+export type GateAsset = components['schemas']['GateAsset'];
+export type GateBacklog = components['schemas']['GateBacklog'];
+export type GateBooks = components['schemas']['GateBooks'];
+export type GateDebt = components['schemas']['GateDebt'];
+export type GateEntry = components['schemas']['GateEntry'];
+export type GateEntryKind = components['schemas']['GateEntryKind'];
+export type GateIfAny = components['schemas']['GateIfAny'];
+export type GateItem = components['schemas']['GateItem'];
+export type GatePhase = components['schemas']['GatePhase'];
+export type GateProgress = components['schemas']['GateProgress'];
+export type GateReport = components['schemas']['GateReport'];
+export type GateReserve = components['schemas']['GateReserve'];
+export type GateSlot = components['schemas']['GateSlot'];
+export type GateTerms = components['schemas']['GateTerms'];
+export type GateView = components['schemas']['GateView'];
+export type GateVote = components['schemas']['GateVote'];
 export type Grant = components['schemas']['Grant'];
 export type GroupId = components['schemas']['GroupId'];
 export type Harm = components['schemas']['Harm'];
@@ -5011,6 +5394,8 @@ export type PageEntry = components['schemas']['Page_Entry'];
 export type PageFundingRate = components['schemas']['Page_FundingRate'];
 export type PageOrderReport = components['schemas']['Page_OrderReport'];
 export type PageProven = components['schemas']['Page_Proven'];
+export type ParkedDeposit = components['schemas']['ParkedDeposit'];
+export type ParkingCause = components['schemas']['ParkingCause'];
 export type Pause = components['schemas']['Pause'];
 export type Payload = components['schemas']['Payload'];
 export type Payout = components['schemas']['Payout'];
@@ -5040,6 +5425,8 @@ export type ReadAccount = components['schemas']['Read_Account'];
 export type ReadAmount = components['schemas']['Read_Amount'];
 export type ReadBook = components['schemas']['Read_Book'];
 export type ReadClaimPage = components['schemas']['Read_ClaimPage'];
+export type ReadGateBacklog = components['schemas']['Read_GateBacklog'];
+export type ReadGateIfAny = components['schemas']['Read_GateIfAny'];
 export type ReadHoldings = components['schemas']['Read_Holdings'];
 export type ReadLedgerView = components['schemas']['Read_LedgerView'];
 export type ReadLienPage = components['schemas']['Read_LienPage'];
@@ -5057,6 +5444,7 @@ export type ReadVecSupply = components['schemas']['Read_Vec_Supply'];
 export type ReadVecTrade = components['schemas']['Read_Vec_Trade'];
 export type ReadVersions = components['schemas']['Read_Versions'];
 export type Reading = components['schemas']['Reading'];
+export type Redemption = components['schemas']['Redemption'];
 export type Refusal = components['schemas']['Refusal'];
 export type Reopening = components['schemas']['Reopening'];
 export type Repair = components['schemas']['Repair'];
@@ -5097,6 +5485,7 @@ export type SignedOutcome = components['schemas']['SignedOutcome'];
 export type SignedRevocations = components['schemas']['SignedRevocations'];
 export type SigningBytes = components['schemas']['SigningBytes'];
 export type Size = components['schemas']['Size'];
+export type SlotPurpose = components['schemas']['SlotPurpose'];
 export type Span = components['schemas']['Span'];
 export type Stage = components['schemas']['Stage'];
 export type Stamp = components['schemas']['Stamp'];
@@ -7638,6 +8027,168 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Clock"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    gate: {
+        parameters: {
+            query?: {
+                /** @description `linearizable` unless given. */
+                consistency?: "linearizable" | "committed";
+            };
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A collateral ledger's gate: its terms, its cursor, its totals and the slots that wait to be paid */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Read_GateIfAny"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    gate_backlog: {
+        parameters: {
+            query?: {
+                /** @description Give only what names this account. */
+                owner?: components["schemas"]["Key"];
+                /** @description `linearizable` unless given. */
+                consistency?: "linearizable" | "committed";
+            };
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description What waits at a gate: redemptions with no slot yet, parked deposits and debts */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Read_GateBacklog"];
                 };
             };
             /** @description The request is wrong */

@@ -40,7 +40,9 @@ test("two of three signers credit a deposit once, and report its redemption as p
   assert.equal((await owner!.gate(HOME))!.slots[0]!.endorsements[0]?.signature, "c0ffee");
 
   const { redemption } = slot.purpose;
-  const paid = await report([{ type: "used", slot: 0, redemption, succeeded: true, reference: "" }]);
+  const paid = await report([
+    { type: "used", slot: 0, redemption, succeeded: true, reference: "" },
+  ]);
   for (const signer of [first!, second!]) await signer.attest(HOME, paid);
   const { credited, burned, unpaid } = (await owner!.gate(HOME))!.books[0]!;
   assert.deepEqual([credited, burned, unpaid], ["100", "40", "0"]);

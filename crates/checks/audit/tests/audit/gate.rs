@@ -215,11 +215,12 @@ fn the_repair_does_not_credit_a_winner_again_for_a_payout_that_it_has_redeemed()
     gated.redeem("short", 99);
     let fund = gated.cash(Key::FUND);
     gated.recover_from(&backup);
-    // The fee was a lost transfer, so it goes back to its payer.
-    assert_eq!(
-        [gated.cash(trader("short").public()), gated.cash(Key::FUND)],
-        [Usd::whole(401), fund]
-    );
+    let owner = trader("short").public();
+    assert_eq!([gated.cash(owner), gated.cash(Key::FUND)], [Usd::whole(400), fund]);
+    // The fee was a lost transfer, so only that much of the payout is sent again.
+    let holdings = gated.world.collateral[0].query(&Query::Holdings { owner });
+    let Ok(View::Holdings(Holdings { balances, .. })) = holdings else { panic!("{holdings:?}") };
+    assert_eq!(balances, [Balance { asset: DOLLARS, free: Amount::whole(1) }]);
     assert_eq!(gated.short(), Amount::ZERO);
     catches(&gated.world, Check::WrongRepair, "while its gate was Reading", |tape| {
         let records = tape
