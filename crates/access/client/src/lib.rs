@@ -31,6 +31,7 @@ mod feed;
 mod feeds;
 mod finder;
 mod gate;
+mod identify;
 mod key_memory;
 mod lanes;
 mod lateness;

@@ -3,6 +3,8 @@
 mod relays;
 mod takings;
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -42,7 +44,10 @@ pub struct Metrics {
     stages: Vec<Histogram>,
     refusals: ByCode,
     pub blocks: Counter,
-    pub block_threads: Counter,
+    pub block_estimated_seconds: Counter<f64, AtomicU64>,
+    pub block_real_seconds: Counter<f64, AtomicU64>,
+    block_threads: Counter,
+    blocks_alone: ByCode,
     pub commands: Counter,
     pub proofs: Counter,
     pub messages: Counter,
@@ -89,6 +94,21 @@ impl Metrics {
                 add,
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
+            ),
+            block_estimated_seconds: metric(
+                add,
+                "block_estimated_seconds",
+                "Time that the blocks which it led were expected to take to execute",
+            ),
+            block_real_seconds: metric(
+                add,
+                "block_real_seconds",
+                "Time that those blocks took. Far less than the estimate means that it sheds too soon",
+            ),
+            blocks_alone: metric(
+                add,
+                "blocks_alone",
+                "Blocks executed on one thread, by reason: `light_load`, `small_block` or `no_free_cores`",
             ),
             commands: metric(add, "commands", "Commands executed"),
             proofs: metric(add, "proofs", "Proofs executed"),
@@ -167,6 +187,11 @@ impl Metrics {
     /// Records a stage that ran between two readings of the boot-time clock.
     pub fn time(&self, stage: Stage, from: u64, to: u64) {
         self.stages[stage as usize].observe(to.saturating_sub(from) as f64 / 1e6);
+    }
+
+    pub fn count_threads(&self, (threads, alone): (u64, Option<runner::Alone>)) {
+        self.block_threads.inc_by(threads);
+        alone.inspect(|it| _ = self.blocks_alone.get_or_create(&[("reason", it.name())]).inc());
     }
 
     pub fn refused(&self, refusal: &Refusal) {
