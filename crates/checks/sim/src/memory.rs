@@ -129,6 +129,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.totals()
     }
 
+    fn is_recovering(&self) -> bool {
+        self.rules.is_recovering()
+    }
+
     fn has_work(&self) -> bool {
         self.rules.has_work()
     }
