@@ -2148,6 +2148,11 @@ export interface components {
             /** @enum {string} */
             type: "group_protected";
         } | {
+            markets: components["schemas"]["MarketId"][];
+            /** @enum {string} */
+            type: "correction";
+            value: components["schemas"]["Usd"];
+        } | {
             entry: components["schemas"]["GateEntry"];
             /** @enum {string} */
             type: "gate";
