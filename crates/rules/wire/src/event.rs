@@ -122,6 +122,10 @@ pub enum Event {
     /// Venue: earlier write-downs went by the doubted marks of these `markets`, which have returned. So
     /// `value` moves between those who gave too little and too much. Its `Cash` events follow.
     Correction { markets: Vec<MarketId>, value: Usd },
+    /// Collateral ledger: its gate did this.
+    Gate { entry: Box<GateEntry> },
+    /// Collateral ledger: a report, a restore or the operators have left its gate here.
+    GateMoved { progress: Box<GateProgress> },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -324,6 +328,8 @@ impl Event {
             BracketLeg { .. } | GroupCancelled { .. } | GroupProtected { .. } => false,
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
+            Gate { entry } => entry.owner.is_some(),
+            GateMoved { .. } => false,
             Prices { markets, .. } => !markets.is_empty(),
             Doubt { .. } | Paused { .. } | Preferred { .. } | MarginCall { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
@@ -374,6 +380,11 @@ impl Event {
             }
             Frozen { .. } | Restated { .. } | Bound { .. } => [Some(Topic::Links), None],
             Pool { .. } | Operated { .. } | Restored { .. } => [None, None],
+            Gate { ref entry } => [
+                entry.owner.map(|account| Topic::Account { account }),
+                entry.owner.map(|account| Topic::Collateral { account }),
+            ],
+            GateMoved { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }
