@@ -110,6 +110,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Running a block in phases](phases.md)
 - [Shards and threads](threads.md)
 - [What execution spends late in a crash](the-late-crash.md)
+- [Shortening the path of an order](shorter-paths.md)
+- [Pacing liquidation](pacing-liquidation.md)
 
 ## Clients and gateways
 
