@@ -1,0 +1,86 @@
+# Shortening the path of an order
+
+**Problem.** `worst-day` leaves 2 µs an order for everything, and its late crash took over 3 on one thread. The aim was half the time of 0.4.0, on one thread and on four, and 1 µs on four with the
+ledger's frame. **It was missed.** The venue's part fell by about a sixth, with the same results.
+
+## What the benchmark left out
+
+A replica seemed to pay three times what the benchmark showed. These are the causes that were found.
+
+| Cause | Size |
+| --- | --- |
+| Its allowance of 200 steps a millisecond left 168,000 accounts in breach. It is now 1,000 | It had closed about a third of what was due |
+| It averaged the whole crash. The last 24 s are now a phase | The venue took 2.26 µs an order in the first 15 s, and 3.60 in the next 6 |
+| It had no frame, and its headline left out cuts | 0.18 and 0.18 µs in `worst-day`. In `cascade`, where each order is a command, 0.9 and 0.5 |
+| Its events reused one warm buffer, where feeds keep a replica's | The copy out of that buffer took 3% |
+| It serves every order. Liquidation is 40 to 45% of the late crash, and does not shrink when orders are shed | By arithmetic, serving a fifth of the orders makes each seem up to 2.7 times as dear |
+| It ran on quiet cores | One build took 3.1 µs at a load of 20, and 4.9 at 40 |
+| Its helpers had cores. A helper that loses its core in mid-task holds up the phase | With compilers on the same four cores, four threads took 7.1 µs and one took 4.9 |
+
+It still leaves out checking proofs, and cutting the frame's tables. No record of a full-size drill was replayed against it.
+
+## How it was measured
+
+`cargo bench -p tidewater-venues -- save=FILE ms=2` writes the state and the first 6 s of the late crash, and `replay=FILE` times the last 5 of those. That has 2.5 million orders, 876,000 trades,
+226,000 breaches and 168,000 seizures. The host was a shared Emerald Rapids without hardware counters, at a load of 40 to 100. Builds had no LTO.
+They ran at once on **one** core, each counting its own processor time. Two cores then agreed within 1%, where runs in turn differed by half. Every digest was unchanged.
+
+| The venue, µs an order | Before | After | Change |
+| --- | --- | --- | --- |
+| Step 1 | 4.33, 4.31 | 3.69, 3.66 | −15% |
+| Step 2 | 3.48, 3.48 | 3.41, 3.39 | −2.4% |
+| Both, in the crash of `cascade ms=2` | 7.12 | 6.54 | −8% |
+| Both, in the late crash of `ten-makers 0.2 ms=10` | 4.39 | 3.78 | −14% |
+| Both, when twenty makers cancel and quote (runs in turn) | 0.84 | 0.55 | −35% |
+
+A build took four to six minutes, so each step held several changes. The shares below are of the functions that a change touches, from one profile each, in percent of the time before step 1.
+
+| Step | Change | Before; after |
+| --- | --- | --- |
+| 1 | A quote changes in its place, and keeps that place when it empties. Its reserve is worked out in 64 bits. An account's first 24 orders are found by a byte of each name, with no index. A batch gets its room at once. The path of a plain order is inlined apart from the others | Admission: 18.5; 12.5 |
+| 1 | A batch has its account's short lists fetched whole, and not instruction by instruction | Fetching for admission: 5.4; 1.7 |
+| 1 | Events are written to the list that the block hands over | The last copy: 3.1; 0 |
+| 1 | A level's run holds 256 orders, and a busy book is not fetched again for each job | Books, and fetching for them: 11.6; 7.0 |
+| 1 | Settling values a market twice, however much changed. The remembered exposure is in 64 bits | Taking fills over: 7.3; 5.5 |
+| 2 | A position is valued in 64 bits. A close at the mark or better is cleared without valuing its account. A review of a sound account ends early | Not told apart |
+| 3 | A block's accounts are found on all threads | 0.5% of one thread's time is no longer serial. Not timed |
+
+The short path is the general rule, inlined where the order is known to be plain, so there is no second definition. The 64-bit paths test their range and fall back, so they need no bounds on money.
+A seeded test compares them with 128 bits, and debug builds compare every reserve.
+
+## What lost
+
+| Tried | Result |
+| --- | --- |
+| Fetching whole rows only into the second-level cache | 3.40 and 3.41 µs, against 3.41 and 3.39. It differs by a constant, so it has no commit |
+| Larger slabs in the allocator (`slab_sizes:1-3584:16`) | 1.2% quicker, which is not worth the memory. It is a setting |
+| Taking a market's starting exposure from its participant (`6ab713924`) | Wrong. An amendment changes that quote before it is judged. Three of the venue's tests caught it. The digest and the money search did not |
+| Making room for a whole batch in every round | An account that places and cancels one order fifty times took 2.84 µs an instruction, against 2.36. Only a first round does it now |
+
+## What binds
+
+After step 1, no line has more than 1.4% of the samples.
+
+| Work | % |
+| --- | --- |
+| Traders' trades, with their settling and reviews | 22 |
+| Forced closes, with their planning and reviews | 24 |
+| Admission | 17 |
+| Resting and cancelling on the books | 10 |
+| Seizures, locks, results and the totals by owner | 12 |
+| The search, and reviews after it | 9 |
+
+So trades are over two fifths, at about 4 µs each. A side of one is valued four times in its market and twice as a whole, and passes through a participant, a start, a sheet and a settlement.
+No such piece is worth more than 2%. Halving needs fewer pieces.
+
+Shards are even enough. Their times on one thread, dealt to four as the pool would, fill 80% of their phases. Forced closes fill 68%, since an order in a deep book meets more makers than its weight says.
+
+## Next, in this order
+
+1. **Seize less:** let a debt wait from the first breach, even if paying would cure it. A prototype saved 6% and two fifths of the seizures, and closed 2% more accounts. It needs the fund's losses, with collapsing collateral and dark links.
+2. **Money in 64 bits** saved 11% in a prototype, part of which is now taken. The frozen venues use `Usd.0` as an `i128`, so the live venue needs a type of its own, with bounds.
+3. **Settle a fill from what its market worked out,** and review a forced close as it settles. The second changes the order of events.
+4. **Profile-guided optimisation** suits so flat a profile, and was not tried. It needs `llvm-profdata` of the compiler's version.
+5. Put what a search reads at the start of an account's row. By the profile that is worth about 1%.
+
+One busy maker is still one serial task, and an order is still two lines of memory.
