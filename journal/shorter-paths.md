@@ -12,8 +12,8 @@ A replica seemed to pay three times what the benchmark showed. These are the cau
 | Its allowance of 200 steps a millisecond left 168,000 accounts in breach. It is now 1,000 | It had closed about a third of what was due |
 | It averaged the whole crash. The last 24 s are now a phase | The venue took 2.26 µs an order in the first 15 s, and 3.60 in the next 6 |
 | It had no frame, and its headline left out cuts | 0.18 and 0.18 µs in `worst-day`. In `cascade`, where each order is a command, 0.9 and 0.5 |
-| Its events reused one warm buffer, where feeds keep a replica's | The copy out of that buffer took 3% |
-| It serves every order. Liquidation is 40 to 45% of the late crash, and does not shrink when orders are shed | By arithmetic, serving a fifth of the orders makes each seem up to 2.7 times as dear |
+| Its events reused one warm buffer, where feeds keep a replica's | The copy out of that buffer took 2% |
+| It serves every order. Liquidation is about 40% of the late crash, and does not shrink when orders are shed | By arithmetic, serving a fifth of the orders makes each seem up to 2.6 times as dear |
 | It ran on quiet cores | One build took 3.1 µs at a load of 20, and 4.9 at 40 |
 | Its helpers had cores. A helper that loses its core in mid-task holds up the phase | With compilers on the same four cores, four threads took 7.1 µs and one took 4.9 |
 
@@ -37,11 +37,11 @@ A build took four to six minutes, so each step held several changes. The shares 
 
 | Step | Change | Before; after |
 | --- | --- | --- |
-| 1 | A quote changes in its place, and keeps that place when it empties. Its reserve is worked out in 64 bits. An account's first 24 orders are found by a byte of each name, with no index. A batch gets its room at once. The path of a plain order is inlined apart from the others | Admission: 18.5; 12.5 |
-| 1 | A batch has its account's short lists fetched whole, and not instruction by instruction | Fetching for admission: 5.4; 1.7 |
-| 1 | Events are written to the list that the block hands over | The last copy: 3.1; 0 |
-| 1 | A level's run holds 256 orders, and a busy book is not fetched again for each job | Books, and fetching for them: 11.6; 7.0 |
-| 1 | Settling values a market twice, however much changed. The remembered exposure is in 64 bits | Taking fills over: 7.3; 5.5 |
+| 1 | A quote changes in its place, and keeps that place when it empties. Its reserve is worked out in 64 bits. An account's first 24 orders are found by a byte of each name, with no index. A batch gets its room at once. The path of a plain order is inlined apart from the others | Admission: 16.8; 12.5 |
+| 1 | A batch has its account's short lists fetched whole, and not instruction by instruction | Fetching for admission: 4.3; 1.7 |
+| 1 | Events are written to the list that the block hands over | The last copy: 2.3; 0 |
+| 1 | A level's run holds 256 orders, and a busy book is not fetched again for each job | Books, and fetching for them: 8.9; 7.0 |
+| 1 | Settling values a market twice, however much changed. The remembered exposure is in 64 bits | Taking fills over: 6.6; 5.5 |
 | 2 | A position is valued in 64 bits. A close at the mark or better is cleared without valuing its account. A review of a sound account ends early | Not told apart |
 | 3 | A block's accounts are found on all threads | 0.5% of one thread's time is no longer serial. Not timed |
 
