@@ -9,7 +9,7 @@ use futures::FutureExt;
 use host::Host;
 use host::simulated::{DiskImage, World};
 use tokio::sync::Notify;
-use wire::{KEYS, ReplicaId, Version};
+use wire::{KEYS, LedgerId, OBSERVERS_MIN, ReplicaId, Version};
 
 use crate::actors::{self, Stage};
 use crate::logbook::{Logbook, Seat};
@@ -31,6 +31,7 @@ pub(crate) enum Job {
     Successor(Seat, u64),
     /// The process of a replica that has been started on another machine since. It may stop.
     LeftRunning,
+    Observer(LedgerId, usize),
     Relay,
     Hostile,
     /// Traders, the price reporter and the operators.
@@ -86,6 +87,7 @@ impl Cluster {
             for replica in 0..KEYS as u8 {
                 cluster.add_holder((ledger, ReplicaId(replica)), 0);
             }
+            (0..OBSERVERS_MIN).for_each(|index| cluster.add_observer(ledger, index));
         }
         for relay in 0..RELAYS {
             cluster.add_actor(&format!("relay-{relay}"), Job::Relay, actors::relay);
@@ -114,7 +116,7 @@ impl Cluster {
             cluster.add_actor("activators", Job::User, actors::activators);
         }
         cluster.add_actor("verifier", Job::User, actors::verifier);
-        cluster.add_actor("observer", Job::Referee, actors::observer);
+        cluster.add_actor("watcher", Job::Referee, actors::watcher);
         cluster
     }
 

@@ -1,8 +1,8 @@
-//! A whole deployment on one thread: the real replicas, stores, links, ledgers, relays and clients,
+//! A whole deployment on one thread: the real replicas, observers, stores, links, ledgers, relays and clients,
 //! on simulated machines.
 //!
 //! A seed draws the deployment's timing, the traffic and the faults. The audit checks every block
-//! that any replica serves, as it is served. Then the faults heal, and the deployment has to serve
+//! that any observer serves, as it is served. Then the faults heal, and the deployment has to serve
 //! a new trader from lock to release. The same seed gives the same run, byte for byte.
 
 mod actors;
@@ -70,11 +70,13 @@ pub fn run(seed: u64) -> Outcome {
         let mut cluster = Cluster::new(&world, &setup, &logbook);
         let mut nemesis = Nemesis::new(&setup);
         nemesis.start_clocks_ahead(&cluster, seed);
+        let mut for_observers = Nemesis::for_observers(&nemesis);
         let mut disasters = Disasters::new(&setup);
         while logbook.is_clean() && world.now() < disasters.storm {
             if !setup.has_only_lag {
                 disguises.act(&mut cluster);
                 nemesis.act(&mut cluster);
+                for_observers.act(&mut cluster);
             }
             disasters.act(&mut cluster);
             disasters.await_reopening(&cluster);
@@ -83,6 +85,7 @@ pub fn run(seed: u64) -> Outcome {
         }
         disguises.heal(&mut cluster);
         nemesis.heal(&mut cluster);
+        for_observers.heal(&mut cluster);
         cluster.examine();
         while logbook.is_clean() && !logbook.is_finished() {
             disasters.await_reopening(&cluster);

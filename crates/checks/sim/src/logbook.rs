@@ -25,8 +25,10 @@ pub(crate) struct Logbook {
 #[derive(Default)]
 struct Pages {
     auditor: Option<Auditor>,
-    /// The newest block that any replica of each ledger has served.
+    /// The newest block that any observer of each ledger has served.
     heads: BTreeMap<LedgerId, u64>,
+    /// Of each record, as it was first served.
+    hashes: BTreeMap<(LedgerId, u64), Hash>,
     /// The newest block of each ledger that a receipt has named.
     acknowledged: BTreeMap<LedgerId, u64>,
     /// What each replica last said of itself, and when it was asked.
@@ -116,11 +118,29 @@ impl Logbook {
         self.pages.lock().unseen_until.get(&ledger).is_none_or(|until| asked >= *until)
     }
 
-    /// A replica served this record.
+    /// Whether an observer whose last block is of this `term` may not have followed the last restore.
+    pub(crate) fn precedes_restore(&self, ledger: LedgerId, term: u64) -> bool {
+        let pages = self.pages.lock();
+        let Some(since) = pages.unseen_until.get(&ledger) else { return false };
+        let statuses = pages.statuses.values().filter(|(asked, _)| asked >= since).map(|it| &it.1);
+        let leaders = statuses.filter(|it| it.ledger == ledger && it.role == Role::Leader);
+        leaders.map(|it| it.term).max().is_none_or(|now| Restore::is_between(term, now))
+    }
+
+    /// Fails unless this is the record that was first served for its block.
+    pub(crate) fn compare(&self, ledger: LedgerId, number: u64, encoded: &[u8]) {
+        let hash = Hash::of(&[encoded]);
+        if *self.pages.lock().hashes.entry((ledger, number)).or_insert(hash) != hash {
+            self.fail(format_args!("block {number} of ledger{ledger} has two different records"));
+        }
+    }
+
+    /// An observer served this record.
     pub(crate) fn record(&self, ledger: LedgerId, record: &Record, encoded: Bytes) {
         if !self.will_survive(ledger, self.now()) {
             return;
         }
+        self.compare(ledger, record.number, &encoded);
         self.observe(Observation::Record { ledger, at: Moment::from(self.now()), encoded });
         if record.number <= self.head(ledger) {
             return;

@@ -2,7 +2,8 @@
 //!
 //! Each seed uses its own subset of the kinds, and its own favourite ledger, because faults that
 //! pile up in one place find more than faults spread evenly. The only restraint is the documented
-//! limit: at most two of a ledger's disks are old, empty or damaged at once.
+//! limit: at most two of a ledger's disks are old, empty or damaged at once, and one of its two
+//! observers keeps a sound disk.
 
 use std::time::Duration;
 
@@ -89,6 +90,8 @@ pub(crate) struct Nemesis {
     setback: Option<(Duration, Random)>,
     /// When a leader, or its whole ledger, turns slow. It too has its own source of choices.
     slowdown: Option<(Duration, Random)>,
+    /// Whether it strikes observers, and nothing else.
+    strikes_observers: bool,
 }
 
 impl Nemesis {
@@ -111,6 +114,7 @@ impl Nemesis {
             own.one_in(3).then(|| (CALM + Duration::from_millis(own.range(0..3_000)), own));
         Self {
             slowdown,
+            strikes_observers: false,
             setback: (!reboots).then_some(setback),
             setup: setup.clone(),
             kinds,
@@ -119,6 +123,31 @@ impl Nemesis {
             next_at: if random.one_in(8) { Duration::ZERO } else { CALM },
             venue_clock_error: 0,
             mends: Vec::new(),
+            random,
+        }
+    }
+
+    /// One for the observers, with choices of its own. It keeps to the favourite ledger of `replicas`.
+    pub(crate) fn for_observers(replicas: &Self) -> Self {
+        let random = Random::from_seed(!replicas.setup.seed.rotate_left(8));
+        let is_for_replicas = |it: &Fault| {
+            use Fault::*;
+            matches!(it, Shutdown | Replacement | SlowNetwork | RelayOutage)
+        };
+        let all = Vec::from_iter(FAULTS.into_iter().filter(|it| !is_for_replicas(it)));
+        let mut kinds = Vec::from_iter(all.iter().copied().filter(|_| random.one_in(2)));
+        kinds.push(*random.pick(&all));
+        Self {
+            setup: replicas.setup.clone(),
+            kinds,
+            favourite: replicas.favourite,
+            gap_millis_max: *random.pick(&[800, 2_000, 4_000]),
+            next_at: replicas.next_at,
+            venue_clock_error: 0,
+            mends: Vec::new(),
+            setback: None,
+            slowdown: None,
+            strikes_observers: true,
             random,
         }
     }
@@ -162,6 +191,9 @@ impl Nemesis {
             false => self.favourite,
         };
         let replicas = self.replicas_of(cluster, ledger);
+        if self.strikes_observers {
+            return self.strike_observers(cluster, ledger, &replicas);
+        }
         self.review_disks(cluster, &replicas);
         let (fault, until) = (*self.random.pick(&self.kinds), now + self.length());
         let victims = &replicas[..*self.random.pick(&[1, 1, 1, 1, 2, 2, 3, 5])];
@@ -170,6 +202,42 @@ impl Nemesis {
         tracing::info!("{fault:?} on {names:?} until {until:?}");
         cluster.logbook.count(&variant_name("fault", &fault));
         self.strike(cluster, fault, (victims, &replicas), until);
+    }
+
+    fn strike_observers(&mut self, cluster: &mut Cluster, ledger: LedgerId, replicas: &[usize]) {
+        let mut observers =
+            nodes(cluster, |job| matches!(job, Job::Observer(of, _) if of == ledger));
+        let fragile = observers[self.setup.seed as usize % observers.len()];
+        observers.sort_by_cached_key(|_| self.random.u64());
+        if self.kinds.contains(&Fault::OldDisk) && self.random.one_in(2) {
+            let node = &mut cluster.nodes[fragile];
+            node.backups.push(node.process.machine.disk_image());
+        }
+        let (fault, until) = (*self.random.pick(&self.kinds), cluster.world.now() + self.length());
+        let spoils = matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit);
+        let victims =
+            if spoils { &[fragile] } else { &observers[..self.random.range(1..3) as usize] };
+        let machines =
+            Vec::from_iter(victims.iter().map(|&it| cluster.nodes[it].process.machine.clone()));
+        let names = Vec::from_iter(machines.iter().map(|it| it.name()));
+        tracing::info!("{fault:?} on {names:?} until {until:?}");
+        cluster.logbook.count(&variant_name("observer's fault", &fault));
+        match fault {
+            Fault::Partition => {
+                let outside = &replicas[..self.random.range(1..replicas.len() as u64 + 1) as usize];
+                self.cut(
+                    cluster,
+                    [pairs(victims, outside), pairs(outside, victims)].concat(),
+                    until,
+                );
+            }
+            Fault::FlippedBit if self.random.one_in(2) => {
+                cluster.logbook.count("observer's fault WrongState");
+                crate::memory::flip(names[0], self.random.u64());
+            }
+            _ if spoils => self.spoil_disk(&mut cluster.nodes[fragile], fault, until),
+            _ => self.strike(cluster, fault, (victims, replicas), until),
+        }
     }
 
     pub(crate) fn heal(&mut self, cluster: &mut Cluster) {

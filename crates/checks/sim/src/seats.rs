@@ -1,4 +1,5 @@
-//! Puts replicas in their seats, as operators would: founders at first, and successors later.
+//! Puts replicas in their seats, as operators would: founders at first, and successors later. Starts
+//! their observers too.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -8,8 +9,10 @@ use std::time::Duration;
 use collateral::Collateral;
 use fixtures::key;
 use futures::FutureExt;
+use host::Random;
 use host::simulated::Machine;
 use ledger::Rules;
+use replica::observer;
 use tokio::sync::Notify;
 use venues::Versioned;
 use wire::{LedgerId, Version};
@@ -40,11 +43,8 @@ impl Cluster {
     /// Adds a founder with its first state, or a successor with nothing. As in the runbook, a
     /// successor is started when it is proposed, and no replica's file is ever updated.
     pub(crate) fn add_holder(&mut self, seat: Seat, generation: u64) -> Machine {
-        let machine =
-            self.world.machine(holder(seat, generation).1.peer_address.trim_end_matches(":1"));
-        let drift = self.setup.random.range(0..2 * DRIFT_PPM_MAX) as i64 - DRIFT_PPM_MAX as i64;
-        machine.set_drift(drift);
-        machine.set_step_time(crate::setup::step_time(self.setup.seed, machine.name()));
+        let name = holder(seat, generation).1.peer_address;
+        let machine = self.new_machine(name.trim_end_matches(":1"), &self.setup.random);
         let (config, shutdown) = (self.replica_config(seat, generation), Arc::new(Notify::new()));
         let installed = self.installed.clone();
         let (found, run) = match seat.0 {
@@ -71,11 +71,37 @@ impl Cluster {
         machine
     }
 
-    /// With a deployment file that lists this holder, and the present holders of the other seats.
-    fn replica_config(&self, seat @ (ledger, replica): Seat, generation: u64) -> replica::Config {
+    /// It keeps the founding deployment file throughout.
+    pub(crate) fn add_observer(&mut self, ledger: LedgerId, index: usize) {
+        let (identity, listed) = fixtures::observer(ledger, index);
+        let random = Random::from_seed(self.setup.seed ^ (self.nodes.len() as u64) << 40);
+        let machine = self.new_machine(listed.client_address.trim_end_matches(":2"), &random);
+        let (deployment, options) = (self.setup.deployment.clone(), self.options());
+        let config =
+            observer::Config { deployment, ledger, identity, folder: FOLDER.into(), options };
+        let program = match ledger {
+            LedgerId::VENUE => observer_program::<InFaultyMemory<Versioned>>(config),
+            _ => observer_program::<InFaultyMemory<Collateral>>(config),
+        };
+        self.nodes.push(Node::new(Job::Observer(ledger, index), Process::new(machine, program)));
+    }
+
+    fn new_machine(&self, name: &str, random: &Random) -> Machine {
+        let machine = self.world.machine(name);
+        machine.set_drift(random.range(0..2 * DRIFT_PPM_MAX) as i64 - DRIFT_PPM_MAX as i64);
+        machine.set_step_time(crate::setup::step_time(self.setup.seed, name));
+        machine
+    }
+
+    fn options(&self) -> replica::Options {
         let mut options = replica::Options { monitoring: false, ..replica::Options::default() };
         options.snapshot_period = self.setup.snapshot_period;
         options.tuning.log_kept_bytes = self.setup.log_kept_bytes;
+        options
+    }
+
+    /// With a deployment file that lists this holder, and the present holders of the other seats.
+    fn replica_config(&self, seat @ (ledger, replica): Seat, generation: u64) -> replica::Config {
         let (identity, own) = holder(seat, generation);
         let mut deployment = self.logbook.updated(&self.setup.deployment);
         Arc::make_mut(&mut deployment).ledgers[ledger.index()].replicas[replica.index()] = own;
@@ -94,7 +120,7 @@ impl Cluster {
                 key_sets.map(|set| key(&set, ledger, replica.index())).collect::<Vec<_>>(),
             ),
             folder: FOLDER.into(),
-            options,
+            options: self.options(),
         }
     }
 }
@@ -121,6 +147,14 @@ fn programs<R: Rules>(
             .boxed_local()
     };
     (Box::new(found), Box::new(run))
+}
+
+fn observer_program<R: Rules>(config: observer::Config) -> Program {
+    Box::new(move |host| {
+        let running = tokio::spawn(observer::run::<R>(host, config.clone()));
+        async move { running.await.map_or("it panicked".into(), |end| end.to_string()) }
+            .boxed_local()
+    })
 }
 
 fn describe(result: Result<(), replica::Error>, success: &str) -> String {

@@ -111,7 +111,7 @@ impl Setup {
             first_version,
             has_repairs: disasters < 3 && !has_latecomer && !has_only_lag,
             has_restores: disasters < 2 && !has_latecomer && !has_only_lag,
-            deployment: Arc::new(deployment),
+            deployment: Arc::new(fixtures::with_observers(deployment)),
             storm: Duration::from_millis(if has_only_lag {
                 30_000
             } else {

@@ -28,6 +28,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
         "{:#?}",
         summary.counts
     );
+    assert_eq!(kinds("observer's fault "), 14);
     assert!(summary.counts.contains_key("restores"));
     assert!(summary.counts.contains_key("orders revoked"));
     assert!(summary.counts.contains_key("moves of collateral"));

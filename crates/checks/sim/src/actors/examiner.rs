@@ -3,19 +3,22 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use client::Overflow;
 use fixtures::key;
 use futures::future::join_all;
 use host::Host;
+use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Stage;
 use super::traders::mint;
 use super::user::User;
+use super::watcher::connect_to_observer;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 pub(crate) async fn examiner(host: Host, stage: Stage, has_crash: bool) {
-    let user = User::new(host, stage.clone());
+    let user = User::new(host.clone(), stage.clone());
     let logbook = &stage.logbook;
 
     if has_crash {
@@ -53,6 +56,11 @@ pub(crate) async fn examiner(host: Host, stage: Stage, has_crash: bool) {
         until(|| async { (0..KEYS as u8).all(caught_up).then_some(()) }).await;
         logbook.awaiting(format_args!("ledger{ledger}'s records up to block {last}"));
         until(|| async { (logbook.head(ledger) >= last).then_some(()) }).await;
+        for index in 0..OBSERVERS_MIN {
+            logbook
+                .awaiting(format_args!("observer {index} of ledger{ledger} to have every record"));
+            until(|| has_every_record(&host, &stage, (ledger, index), last)).await;
+        }
     }
     // The operators confirm suspect prices to the very end.
     logbook.awaiting("the record of every block that a receipt has named");
@@ -66,6 +74,24 @@ pub(super) async fn until<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
+}
+
+async fn has_every_record(
+    host: &Host,
+    stage: &Stage,
+    observer: (LedgerId, usize),
+    last: u64,
+) -> Option<()> {
+    let connection = connect_to_observer(host, stage, observer).await?;
+    let mut records = connection.subscribe(0, &Request::Records { after: 0 }, Overflow::Wait);
+    let mut previous = 0;
+    while previous < last {
+        let (_, Response::Record(encoded)) = records.next().await? else { return None };
+        let Record { number, effects, .. } = decode(&encoded).ok()?;
+        (effects.previous == std::mem::replace(&mut previous, number)).then_some(())?;
+        stage.logbook.compare(observer.0, number, &encoded);
+    }
+    Some(())
 }
 
 async fn has_true_price(user: &User) -> Option<()> {
