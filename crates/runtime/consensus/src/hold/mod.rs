@@ -152,10 +152,11 @@ impl Hold {
         }
         let keeping = async {
             let has_started = self.with_files(|files| Ok(files.has_started)).await?;
-            let until = if is_restore { next } else { own.last().into() };
+            // An observer that has nothing reports the position of the founding state, which has no hash.
+            let is_hashed = own.header().hash.is_some();
+            let until = if is_restore || !is_hashed { next } else { own.last().into() };
             let is_needed = (is_restore || !has_started) && observers.slowest < until;
-            // Observers make the founding state themselves.
-            if is_needed && own.header().hash.is_some() {
+            if is_needed {
                 let written = self.write_base(manifest_of(&own), own, until, observers).await;
                 if written.is_err() {
                     drop(self.with_files(Files::remove_base).await);
@@ -186,7 +187,7 @@ impl Hold {
         self.with_files(Files::clear).await
     }
 
-    /// Where an observer should begin. `own` is the store's snapshot, if that is signed.
+    /// Where an observer should begin. `own` is the store's snapshot.
     pub async fn start(&self, store: &Store, own: Option<&Snapshot>) -> io::Result<Option<Start>> {
         let (own, last) = (own.cloned(), store.last().map_or(0, |it| it.term));
         let is_restore = own.as_ref().is_some_and(|it| has_skipped(it.last().term, last));

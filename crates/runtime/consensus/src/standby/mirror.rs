@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::BoxFuture;
 use host::tls::PublicKey;
@@ -78,6 +79,7 @@ pub enum WhenBehind {
 
 pub struct Mirror {
     when_behind: WhenBehind,
+    takes_unhashed: AtomicBool,
     /// The next entry to be executed, once a state has been loaded.
     next: watch::Sender<u64>,
     group: String,
@@ -105,15 +107,27 @@ impl Mirror {
     ) -> Result<Self, Fault> {
         let (disk, folder) = (host.disk.clone(), path.to_owned());
         let header = host.compute(move || Header::read(&*disk.folder(&folder)?)).await?;
-        // Only the state machine can tell whose a founding state is.
-        if header.is_some_and(|it| it.last.index > 0 && !names_group(&it, &group)) {
+        // Only the state machine can tell whose a state with no hash is.
+        if header.is_some_and(|it| it.hash.is_some() && !names_group(&it, &group)) {
             return Err(Fault::Fatal(StartError::ForeignFolder(path.to_owned())));
         }
         let on_loss = synced.map_or(OnLoss::Repair, |it| OnLoss::Refuse { reaching: it.stored() });
         let store = folder::open_with(host, path, None, on_loss).await?.store;
         let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
-        let ((headers, received, checked, next), unsynced) = (Default::default(), unsynced.into());
-        Ok(Self { when_behind, next, group, store, parts, unsynced, headers, received, checked })
+        let (headers, received, checked, next, takes_unhashed) = Default::default();
+        let unsynced = unsynced.into();
+        Ok(Self {
+            when_behind,
+            takes_unhashed,
+            next,
+            group,
+            store,
+            parts,
+            unsynced,
+            headers,
+            received,
+            checked,
+        })
     }
 
     /// Begins a new copy with the state that the group was founded with, in place of a seed.
@@ -157,6 +171,12 @@ impl Mirror {
     /// Reads the copy back from its disk, and fails unless a restore would find all that is synced.
     pub async fn verify(&self) -> Result<(), Fault> {
         Ok(self.store.verify().await?)
+    }
+
+    /// Has it take a seed with no hash on one replica's word, as it takes the log. The first release's
+    /// snapshots have none. The first signed hash after it then checks both.
+    pub fn take_unhashed_seed(&self) {
+        self.takes_unhashed.store(true, Relaxed);
     }
 
     /// Where the seed is that a `shipment` begins, if it begins one.
@@ -205,7 +225,8 @@ impl Mirror {
         let Shipment { manifest, piece, entries, header } =
             decode(shipment).map_err(|_| Fault::Refused("it sent something unreadable"))?;
         if let Some(manifest) = manifest {
-            if self.store.last().is_some() || !is_signed(&manifest.header) {
+            let is_trusted = manifest.header.hash.is_none() && self.takes_unhashed.load(Relaxed);
+            if self.store.last().is_some() || !(is_trusted || is_signed(&manifest.header)) {
                 return Err(Fault::Refused("two known replicas have not signed its snapshot"));
             }
             self.mark(manifest.header.last.term)?;

@@ -69,7 +69,7 @@ impl Shipper {
 
     pub(crate) async fn from_base(node: Arc<Node>) -> Result<Self, Unshipped> {
         let store = node.store.lock().clone().ok_or(Unshipped::NotReady)?;
-        let own = store.snapshot().filter(|it| it.header().hash.is_some());
+        let own = store.snapshot();
         let start = node.hold.start(&store, own.as_ref()).await.map_err(|_| Unshipped::NotReady)?;
         let (after, seed) = match start.ok_or(Unshipped::Gone)? {
             Start::Base(manifest) => (manifest.header.last, Seed::Base(manifest)),

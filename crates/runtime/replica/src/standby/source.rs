@@ -88,6 +88,7 @@ pub struct Source {
     first_seed: Seed,
     /// The last entry of the last copy that was given up.
     reached: Option<Position>,
+    may_be_of_first_release: bool,
     /// The founders and their state.
     founding: Option<([Member; KEYS], Vec<u8>)>,
 }
@@ -110,6 +111,7 @@ impl Source {
             metrics,
             first_seed: Seed::Newest,
             reached: None,
+            may_be_of_first_release: config.deployment.founding_version.is_none(),
             founding: None,
         })
     }
@@ -196,7 +198,7 @@ impl Source {
                 _ => return Left::Other("it is not ready".into()),
             }
         }
-        if after.is_none() && seed == Seed::Founding {
+        if after.is_none() && seed == Seed::Founding && self.may_be_of_first_release {
             match timeout(2 * patience, first_version(&connection)).await {
                 // The first release founded another state, which its deployment file does not show.
                 Ok(Ok(Version::V1)) => return Left::Gone,
@@ -204,6 +206,9 @@ impl Source {
                 Ok(Err(left)) => return left,
                 Err(_) => return Left::Other("it is silent".into()),
             }
+        }
+        if seed == Seed::Base && self.may_be_of_first_release {
+            copy.mirror.take_unhashed_seed();
         }
         let request = match (after, seed) {
             (None, Seed::Founding) => Request::Log { after: Some((0, 0)) },
