@@ -1,6 +1,7 @@
 //! An audit after a restore of the venue and the repair of its only link.
 
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::disasters::{Repairing, back_up, destroy_disks, observers, reopen, restore_and_start};
 use super::*;
@@ -20,13 +21,21 @@ async fn an_audit_checks_all_since_a_restore_and_names_what_it_could_not() {
     for (address, metric) in snapshots {
         becomes(true, async || scrape(address, metric).await > Some(at.number as f64)).await;
     }
-    rig.cluster.kill_all(observers(VENUE));
+    let each_observer = async |script: &str| {
+        rig.cluster.kill_all(observers(VENUE));
+        for observer in observers(VENUE) {
+            run(&rig.shell, script, &[("DATA", text(&rig.site().data(observer)))]).await;
+            rig.cluster.start(observer).unwrap();
+        }
+    };
+    each_observer("cp -a $DATA $DATA.old; rm -r $DATA.old/records").await;
     back_up(&rig, VENUE).await;
+    // The live audit must read each block that it has a receipt from, before that is lost.
+    let newest = rig.client.venue().overview().await.unwrap().at.number;
+    rig.client.venue().records(newest).next().await.unwrap();
     destroy_disks(&rig, VENUE);
-    for observer in observers(VENUE) {
-        fs::remove_dir_all(rig.site().data(observer).join("records")).unwrap();
-        rig.cluster.start(observer).unwrap();
-    }
+    sleep(std::time::Duration::from_millis(500)).await;
+    each_observer("rm -r $DATA; mv $DATA.old $DATA").await;
     restore_and_start(&rig, VENUE).await;
     let pause = async || rig.client.venue().risk().await.ok().map(|risk| risk.value.pause);
     becomes(Some(Some(Pause::Restored)), pause).await;
