@@ -60,7 +60,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
-- [Observers and feed servers](observers.md): decided, but not yet built
+- [Observers](observers.md): records off the voters
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
