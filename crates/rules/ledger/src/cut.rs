@@ -1,7 +1,7 @@
 //! Saving a ledger a little at a time, while blocks go on.
 //!
 //! A cut is the state after one block. It holds the ledger's shell, the rows written since the last
-//! cut, and a rotating part of the other rows. So the last [`CUTS_KEPT`] cuts of a chain hold the
+//! cut, and those of the others whose last copy is growing old. So the last [`CUTS_KEPT`] cuts of a chain hold the
 //! whole state, and nothing is ever merged. The thread that executes only encodes rows, and a
 //! [`Recorder`] hashes and writes them elsewhere.
 //!
@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use certified::{Draft, Forest, Source, State, Tree};
 use parking_lot::Mutex;
 use runner::Runner;
-use table::{Batch, Changes, Contents, Digest, EncodedRows, Part, RowHashes, Unsaved};
+use table::{Batch, Changes, Contents, Digest, EncodedRows, Part, Refresh, RowHashes, Unsaved};
 use table::{hash_of, in_parallel, require};
 use wire::{BlockInfo, Hash, Version};
 
@@ -24,6 +24,8 @@ use crate::{Certifiable, Ledger, Rules};
 
 /// How many cuts in a row hold a whole state. More would make each smaller, and loading slower.
 pub const CUTS_KEPT: usize = 16;
+/// From version 6 a row has a turn in every so many cuts, and passes it if it has been saved lately.
+const ROUND_CUTS: usize = CUTS_KEPT / 2;
 /// A cut's first two bytes, where a whole state has the version of its encoding.
 const CUT_FORMAT: u16 = 3;
 /// The frame's stored tables, which come before the rules'.
@@ -204,15 +206,20 @@ impl<R: Rules> Ledger<R> {
     /// Begins the next cut of `chain`, at the last block.
     pub fn begin_cut(&mut self, chain: &mut Chain) -> Cutting {
         let number = chain.next;
-        let part = if self.lacks_records(*chain) { Part::WHOLE } else { part_of(number) };
+        let refresh = match self.version >= Version::V6 {
+            _ if number == 0 || self.lacks_records(*chain) => Refresh::All(Part::WHOLE),
+            true => Refresh::Stale(part_of(number, ROUND_CUTS)),
+            // Release 0.4.0 may go on with this chain, and counts on these turns.
+            false => Refresh::All(part_of(number, CUTS_KEPT)),
+        };
         *chain = Chain { next: number + 1, has_records: self.is_certified() };
-        self.begin(Some(number), part)
+        self.begin(Some(number), refresh)
     }
 
     /// Begins a cut that is only hashed, so that a quiet ledger can be certified and write nothing.
     /// There is none before version 4, or until a cut has been saved under it.
     pub fn begin_unsaved_cut(&mut self, chain: Chain) -> Option<Cutting> {
-        chain.has_records.then(|| self.begin(None, Part::NONE))
+        chain.has_records.then(|| self.begin(None, Refresh::All(Part::NONE)))
     }
 
     /// Whether it can be certified only once a cut has been saved that holds every row.
@@ -228,9 +235,9 @@ impl<R: Rules> Ledger<R> {
         if self.is_certified() { self.rules.sources() } else { &[] }
     }
 
-    fn begin(&mut self, number: Option<u64>, part: Part) -> Cutting {
+    fn begin(&mut self, number: Option<u64>, refresh: Refresh) -> Cutting {
         self.backlog.follow(&self.links);
-        let (changes, contents) = Changes::begin(self.tables(), part);
+        let (changes, contents) = Changes::begin(self.tables(), refresh);
         let (ending, mut shell) = (self.shell_ending(), table::shell(self, Self::tables));
         shell.rules.drop_indexes();
         let read_shell = Box::new(move || {
@@ -292,6 +299,9 @@ impl<R: Rules> Ledger<R> {
         let mut rows = table::load(ledger.tables(), saved.collect(), |rows| {
             draft(rows, sources, |_| true).map(|draft| forest.lock().add(draft))
         })?;
+        for Header { number, contents, .. } in &headers {
+            contents.recall(ledger.tables(), part_of(*number, ROUND_CUTS));
+        }
         let (newest, shell_hash) = (cuts.last_mut().expect("there is a newest"), hash_of(&shell));
         // The records follow from the rows, so their trees can wait for the next cut.
         let (found, has_records) = match ledger.is_certified() {
@@ -322,10 +332,7 @@ fn read_start(cut: &mut impl Read, shell: &mut impl Write) -> io::Result<Header>
     require(copied == header.shell_bytes, "a cut has no whole shell").map(|()| header)
 }
 
-/// The rows that the cut with this `number` holds whether or not they have changed.
-fn part_of(number: u64) -> Part {
-    match number {
-        0 => Part::WHOLE,
-        _ => Part { number: number as usize % CUTS_KEPT, of: CUTS_KEPT },
-    }
+/// The part whose turn the cut with this `number` is, if there are so many `parts`.
+fn part_of(number: u64, parts: usize) -> Part {
+    Part { number: number as usize % parts, of: parts }
 }

@@ -75,9 +75,15 @@ impl Bits {
         self.0.fill(0);
     }
 
-    pub fn with(mut self, part: Part) -> Self {
-        self.0.iter_mut().skip(part.number).step_by(part.of).for_each(|word| *word = !0);
+    /// Adds the rows of `part` that are not among `others`.
+    pub fn with_all_but(mut self, part: Part, others: &Self) -> Self {
+        let words = self.0.iter_mut().enumerate().skip(part.number).step_by(part.of);
+        words.for_each(|(place, word)| *word |= !others.0.get(place).unwrap_or(&0));
         self
+    }
+
+    pub fn remove_part(&mut self, part: Part) {
+        self.0.iter_mut().skip(part.number).step_by(part.of).for_each(|word| *word = 0);
     }
 
     pub fn below(mut self, len: u32) -> Self {

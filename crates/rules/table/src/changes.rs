@@ -10,10 +10,10 @@ use crate::encoded::rows_in;
 use crate::hashes::Shape;
 use crate::listed::stored_among;
 use crate::table::Ticket;
-use crate::{EncodedRows, Listed, Part, RowHashes};
+use crate::{EncodedRows, Listed, Refresh, RowHashes};
 
-/// The rows written since the last `Changes` began, and a part of the others.
-/// So once each part has had its turn, those hold every row.
+/// The rows written since the last `Changes` began, and some others to [`Refresh`].
+/// So the last few hold every row.
 pub struct Changes {
     ticket: Ticket,
     tables: usize,
@@ -36,10 +36,11 @@ pub struct Batch {
 pub(crate) type Buffer = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
 impl Changes {
-    pub fn begin(tables: Vec<Listed>, part: Part) -> (Self, Contents) {
+    pub fn begin(tables: Vec<Listed>, refresh: impl Into<Refresh>) -> (Self, Contents) {
+        let refresh = refresh.into();
         let (ticket, shapes) = (Ticket::default(), Shape::of(&tables));
         let owed = stored_among(tables).into_iter().zip(0..);
-        let owed = owed.map(|(it, number)| (it.len(), it.owe_changes(&ticket, number, part)));
+        let owed = owed.map(|(it, number)| (it.len(), it.owe_changes(&ticket, number, refresh)));
         let contents = Contents(owed.collect());
         (Self { ticket, tables: shapes.len(), shapes: Some(shapes), is_finished: false }, contents)
     }

@@ -10,8 +10,9 @@ use crate::changes::Buffer;
 use crate::encoded::{Encoder, append, encode_large, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::load::{Chunks, Filling};
+use crate::refresh::Fresh;
 use crate::table::Ticket;
-use crate::{Part, Row, Short, Table};
+use crate::{Refresh, Row, Short, Table};
 
 /// One of a state's tables. A state lists them in the same order each time, and new ones last.
 pub struct Listed<'a> {
@@ -154,7 +155,8 @@ pub(crate) trait StoredTable: AnyTable {
     fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn Any + Send>>;
     /// Takes rows that a table of the same type handed over.
     fn fill(&mut self, rows: Box<dyn Any>);
-    fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits;
+    fn owe_changes(&mut self, ticket: &Ticket, number: u16, refresh: Refresh) -> Bits;
+    fn fresh(&mut self) -> &mut Fresh;
     /// Hands over the changes that it owes, as `hand_over` does rows.
     fn encode(
         &mut self,
@@ -195,9 +197,13 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
         }
     }
 
-    fn owe_changes(&mut self, ticket: &Ticket, number: u16, part: Part) -> Bits {
+    fn owe_changes(&mut self, ticket: &Ticket, number: u16, refresh: Refresh) -> Bits {
         let copy = self.copy_for_cut.unwrap_or(T::clone);
-        Table::owe_changes(self, ticket, Encoder::new(number, self.is_short, copy), part)
+        Table::owe_changes(self, ticket, Encoder::new(number, self.is_short, copy), refresh)
+    }
+
+    fn fresh(&mut self) -> &mut Fresh {
+        Table::fresh(self)
     }
 
     fn encode(

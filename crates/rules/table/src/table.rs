@@ -8,10 +8,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use runner::Runner;
 
-use crate::bits::{Bits, NO_ROWS, Part};
+use crate::bits::{Bits, NO_ROWS};
 use crate::encoded::{Encoder, encode_or_copy};
 use crate::lent::{Duties, Owed};
-use crate::{Lent, Writes, prefetch};
+use crate::refresh::Fresh;
+use crate::{Lent, Refresh, Writes, prefetch};
 
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
 pub(crate) const CHUNK: usize = 512;
@@ -48,6 +49,7 @@ struct Tracking<T> {
     settled: Bits,
     /// The rows written since the changes were last captured.
     dirty: Bits,
+    fresh: Fresh,
     readers: Vec<Reader<T>>,
     /// Each follower's ticket, and the rows written since it last asked.
     followers: Vec<(Weak<()>, Bits)>,
@@ -93,8 +95,8 @@ struct Undo<T> {
 
 impl<T> Default for Tracking<T> {
     fn default() -> Self {
-        let (settled, dirty, readers, followers) = Default::default();
-        Self { is_tracked: false, settled, dirty, readers, followers, undo: None }
+        let (settled, dirty, fresh, readers, followers) = Default::default();
+        Self { is_tracked: false, settled, dirty, fresh, readers, followers, undo: None }
     }
 }
 
@@ -260,13 +262,18 @@ impl<T: Row> Table<T> {
         self.owe(ticket, Bits::all(self.len), None);
     }
 
-    /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others. Returns those.
-    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, part: Part) -> Bits {
+    /// Owes `ticket` the dirty rows, which are then clean, and those to `refresh`. Returns those.
+    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, refresh: Refresh) -> Bits {
         self.track();
-        let owed = std::mem::take(&mut self.tracking.dirty).with(part).below(self.len);
+        let changed = std::mem::take(&mut self.tracking.dirty);
+        let owed = self.tracking.fresh.rows_to_save(changed, refresh, self.len);
         self.grow_bits();
         self.owe(ticket, owed.clone(), Some(encoder));
         owed
+    }
+
+    pub(crate) fn fresh(&mut self) -> &mut Fresh {
+        &mut self.tracking.fresh
     }
 
     /// The rows written since `ticket` last asked, or every row if it never has.

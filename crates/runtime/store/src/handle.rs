@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::deleted::is_any_deleted;
 use crate::index::Source;
 use crate::janitor::Janitor;
-use crate::part::PartWriter;
+use crate::part::{PartDraft, PartWriter};
 use crate::recover::{OnLoss, is_readable, recover, verify};
 use crate::shared::{Change, Completion, Shared, View};
 use crate::writer::Writer;
@@ -240,7 +240,13 @@ impl Store {
 
     /// Writes and syncs a part for snapshots to come. Blocks.
     pub fn write_part(&self, contents: impl Into<Packed>) -> Result<Part> {
-        self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor)?.fill(contents.into()))
+        self.begin_part(contents.into())?.finish()
+    }
+
+    /// Makes the file for a part that will hold `contents`. Blocks.
+    pub fn begin_part(&self, contents: Packed) -> Result<PartDraft> {
+        let writer = self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor))?;
+        Ok(PartDraft { shared: self.shared.clone(), writer, chunks: contents.0.into_iter() })
     }
 
     /// Starts a copy of another store's snapshot. Blocks.

@@ -37,7 +37,7 @@ pub use copy::SnapshotCopy;
 pub use error::{Error, Result};
 pub use handle::{Store, Synced};
 pub use packed::{Packed, Packer};
-pub use part::{Part, PartReader};
+pub use part::{Part, PartDraft, PartReader};
 pub use recover::OnLoss;
 pub use snapshot::{Header, Manifest, Snapshot};
 

@@ -16,6 +16,13 @@ const STORED_PERCENT_MAX: usize = 60;
 #[derive(Default)]
 pub struct Packed(pub(crate) Vec<(usize, Vec<u8>)>);
 
+impl Packed {
+    /// How many slices a [`PartDraft`](crate::PartDraft) writes it in.
+    pub fn slices(&self) -> usize {
+        self.0.len()
+    }
+}
+
 impl<T: AsRef<[u8]> + ?Sized> From<&T> for Packed {
     fn from(bytes: &T) -> Self {
         let mut packer = Packer::default();

@@ -5,6 +5,7 @@
 
 use std::io::{self, BufRead, Cursor, ErrorKind, Read};
 use std::sync::{Arc, Weak};
+use std::vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
@@ -242,6 +243,30 @@ impl Drop for Hold {
     }
 }
 
+/// A part that is written a slice at a time, so that its caller can leave the disk to the log in between.
+pub struct PartDraft {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) writer: PartWriter,
+    pub(crate) chunks: vec::IntoIter<(usize, Vec<u8>)>,
+}
+
+impl PartDraft {
+    pub fn slices_left(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// Writes the next slice, of up to 1 MiB, if there is one. Blocks.
+    pub fn write_slice(&mut self) -> Result<()> {
+        let Some((size, stored)) = self.chunks.next() else { return Ok(()) };
+        self.shared.guard(|| self.writer.push(size, &stored, UNSYNCED_BYTES_MAX))
+    }
+
+    /// Writes all that is left, and syncs it. Blocks.
+    pub fn finish(self) -> Result<Part> {
+        self.shared.guard(|| self.writer.fill(Packed(self.chunks.collect())))
+    }
+}
+
 /// A part that is being written.
 pub(crate) struct PartWriter {
     pub(crate) chunks: Chunks,
@@ -261,7 +286,7 @@ impl PartWriter {
         Ok(Self { chunks: Chunks::empty(name(number), file, 0), claim, synced: 0 })
     }
 
-    /// Makes `contents` the whole part.
+    /// Ends the part with `contents`.
     pub(crate) fn fill(mut self, contents: Packed) -> Result<Part> {
         for (size, stored) in contents.0 {
             self.push(size, &stored, UNSYNCED_BYTES_MAX)?;

@@ -11,6 +11,7 @@ use store::{Header, Snapshot, Store};
 use tokio::sync::mpsc;
 
 use super::compaction::Compaction;
+use super::pacing::write_part;
 use super::shortcut::Offers;
 use crate::format::{Endorsement, SnapshotLabel, SnapshotMeta, encode};
 use crate::net::Traffic;
@@ -21,14 +22,14 @@ use crate::raft::{Chain, Raft};
 use crate::{Cut, Position};
 
 impl Chain {
-    async fn write(&mut self, node: &Node, store: Store, cut: Cut) -> io::Result<()> {
+    async fn write(&mut self, node: &Node, store: &Store, cut: Cut) -> io::Result<()> {
         let Cut { position, hash, needs, bytes, history } = cut;
         let endorsement = Endorsement::sign(&node.config, position, hash);
         let announcement = Request::Cut { position, hash, endorsement };
         node.peers
             .seats()
             .for_each(|it| node.peers.tell(it, Traffic::Control, announcement.clone()));
-        let part = node.snapshots.run(move |()| store.write_part(bytes)).await?;
+        let part = write_part(&node.snapshots, store, bytes, || !self.cuts.is_empty()).await?;
         let meta = encode(&(self.label(position), endorsement));
         let header = Header { last: position.stored(), hash: Some(hash), meta };
         self.add(header, part, needs, history);
@@ -71,7 +72,7 @@ pub(crate) async fn keep(
         tokio::select! {
             biased;
             Some(restored) = chains.recv() => chain = restored,
-            Some(cut) = chain.cuts.recv() => chain.write(node, store.clone(), cut).await?,
+            Some(cut) = chain.cuts.recv() => chain.write(node, store, cut).await?,
             _ = announced.changed() => {}
         }
         let Some(snapshot) = chain.take_confirmed(peers).await else { continue };

@@ -4,3 +4,4 @@ mod compaction;
 pub(crate) mod cuts;
 pub(crate) mod shortcut;
 pub(crate) mod transfer;
+pub(crate) mod pacing;
