@@ -8,6 +8,7 @@ mod formats;
 mod keys;
 mod proofs;
 mod proposals;
+mod refreshing;
 mod reopening;
 mod repairs;
 mod resends;
