@@ -16,7 +16,8 @@ use crate::anchor::Anchor;
 use crate::execute::Head;
 use crate::metrics::Metrics;
 use crate::pulls::Pulls;
-use crate::{Config, config};
+use crate::reports::Reports;
+use crate::{Config, config, fingerprint};
 
 /// How long a [barrier](Node::barrier) may wait for a leader and for execution.
 const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
@@ -40,6 +41,8 @@ pub struct Node {
     pub prepared_at: [AtomicU64; wire::KEYS],
     pub pulls: parking_lot::Mutex<Pulls>,
     pub anchor: Anchor,
+    pub reports: Reports,
+    pub fingerprints: watch::Sender<fingerprint::Recent>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -74,6 +77,11 @@ impl Node {
     /// Tells replication who holds each seat. It keeps the latest holders that it has heard of.
     pub fn seat(&self, replicas: &[ReplicaInfo]) {
         (0..).zip(replicas).for_each(|(seat, it)| self.consensus.replace(seat, config::member(it)));
+    }
+
+    /// Tells replication how much of the log its observers still need.
+    pub fn hold_log_for_observers(&self) {
+        self.consensus.hear_of_observers(self.reports.progress(&self.config.servers()));
     }
 
     pub fn not_leader(&self) -> Refusal {

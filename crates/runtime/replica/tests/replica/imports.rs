@@ -10,11 +10,11 @@ const SHARED: &[&str] = &[
     "config",
     "connection",
     "error",
-    "fair",
     "fingerprint",
     "limits",
     "metrics",
     "pulls",
+    "reports",
 ];
 
 /// Each other module, and all else that it may import. It must come after those.
