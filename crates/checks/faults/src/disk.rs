@@ -89,6 +89,10 @@ impl File for Slowed<dyn File> {
         self.0.size()
     }
 
+    fn start_writeback(&self, offset: u64, length: u64) {
+        self.0.start_writeback(offset, length);
+    }
+
     fn resize(&self, size: u64) -> io::Result<()> {
         self.0.resize(size)
     }

@@ -103,6 +103,8 @@ pub struct Recorder {
     rows: RowHashes,
     unsaved: Unsaved,
     forest: Forest,
+    /// How many trees the state had when it was loaded.
+    loaded_trees: usize,
     running: Option<Running>,
     hash: Digest,
 }
@@ -129,6 +131,11 @@ impl Recorder {
     /// The state's hash at the last cut.
     pub fn hash(&self) -> Hash {
         Hash(self.hash)
+    }
+
+    /// Builds the trees of a state that was just loaded, which its next cut would otherwise wait for.
+    pub fn build_trees(&mut self) {
+        self.forest.update(self.loaded_trees);
     }
 
     /// Writes the next piece to `memory`, and returns the cut if that was its last.
@@ -318,7 +325,8 @@ impl<R: Rules> Ledger<R> {
         ledger.backlog.refill(&mut ledger.links)?;
         ledger.reindex()?;
         let (chain, forest) = (Chain { next, has_records }, forest.into_inner());
-        Ok((ledger, Recorder { chain, rows, forest, hash, ..Recorder::default() }))
+        let loaded_trees = sources.len();
+        Ok((ledger, Recorder { chain, rows, forest, loaded_trees, hash, ..Recorder::default() }))
     }
 }
 

@@ -263,7 +263,12 @@ impl<T: Row> Table<T> {
     }
 
     /// Owes `ticket` the dirty rows, which are then clean, and those to `refresh`. Returns those.
-    pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, refresh: Refresh) -> Bits {
+    pub(crate) fn owe_changes(
+        &mut self,
+        ticket: &Ticket,
+        encoder: Encoder<T>,
+        refresh: Refresh,
+    ) -> Bits {
         self.track();
         let changed = std::mem::take(&mut self.tracking.dirty);
         let owed = self.tracking.fresh.rows_to_save(changed, refresh, self.len);

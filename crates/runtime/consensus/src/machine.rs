@@ -1,12 +1,13 @@
 //! The state machine that committed blocks are delivered to.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use store::{Packed, PartReader, Snapshot};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// A place in the log. Ordered by term, then index. The founding state is at term 0, index 0.
 #[derive(
@@ -52,6 +53,7 @@ pub struct Cut {
     /// How many earlier cuts it needs, counting those that the state was restored from. A cut that
     /// needs none is whole.
     pub needs: usize,
+    /// What follows any bytes that were [written](CutSlot::write) before.
     pub bytes: Packed,
     /// Makes durable whatever is kept about the entries so far, since a restart will not apply them
     /// again. It is awaited only if this cut becomes the snapshot.
@@ -61,23 +63,48 @@ pub struct Cut {
 /// Where a state machine puts its cuts. A cut becomes a snapshot only if a peer has cut at the same
 /// position, so the machine must choose its positions from the log alone.
 #[derive(Clone)]
-pub struct Cuts(pub(crate) mpsc::Sender<Cut>);
+pub struct Cuts {
+    room: Arc<Semaphore>,
+    sender: mpsc::UnboundedSender<Delivery>,
+}
+
+/// What a [`CutSlot`] hands over.
+pub(crate) enum Delivery {
+    Bytes(Packed),
+    /// There is room for the next cut once the permit is dropped.
+    Cut(Cut, OwnedSemaphorePermit),
+}
 
 impl Cuts {
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Delivery>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self { room: Arc::new(Semaphore::new(1)), sender }, receiver)
+    }
+
     /// Room for one cut. There is none while the last one is unfinished or waits for the disk, or
     /// once the state has been replaced. The machine then passes this position by.
     pub fn reserve(&self) -> Option<CutSlot> {
-        self.0.clone().try_reserve_owned().ok().map(CutSlot)
+        let room = self.room.clone().try_acquire_owned().ok();
+        let room = room.filter(|_| !self.sender.is_closed())?;
+        Some(CutSlot { room, sender: self.sender.clone() })
     }
 }
 
-/// See [`Cuts::reserve`].
-pub struct CutSlot(mpsc::OwnedPermit<Cut>);
+/// See [`Cuts::reserve`]. It may be used on any thread.
+pub struct CutSlot {
+    room: OwnedSemaphorePermit,
+    sender: mpsc::UnboundedSender<Delivery>,
+}
 
 impl CutSlot {
-    /// It may be called on any thread.
+    /// Hands over the cut's next bytes, to be written while the rest are made. It must then be filled,
+    /// unless the state is replaced.
+    pub fn write(&self, bytes: Packed) {
+        drop(self.sender.send(Delivery::Bytes(bytes)));
+    }
+
     pub fn fill(self, cut: Cut) {
-        self.0.send(cut);
+        drop(self.sender.send(Delivery::Cut(cut, self.room)));
     }
 }
 

@@ -101,6 +101,9 @@ pub trait File: Send + Sync + 'static {
     /// Makes the contents and size durable. After a failure nothing is known about either.
     fn sync(&self) -> io::Result<()>;
 
+    /// Starts writing these bytes to the disk, and does not wait. Only [`sync`](Self::sync) makes them durable.
+    fn start_writeback(&self, _offset: u64, _length: u64) {}
+
     /// Forgets any cached copy of the synced bytes, so that the next read shows what the disk has.
     fn evict(&self) -> io::Result<()> {
         Ok(())

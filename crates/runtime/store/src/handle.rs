@@ -11,9 +11,10 @@ use host::{Host, Worker};
 use tokio::sync::oneshot;
 
 use crate::deleted::is_any_deleted;
+use crate::draft::PartDraft;
 use crate::index::Source;
 use crate::janitor::Janitor;
-use crate::part::{PartDraft, PartWriter};
+use crate::part::PartWriter;
 use crate::recover::{OnLoss, is_readable, recover, verify};
 use crate::shared::{Change, Completion, Shared, View};
 use crate::writer::Writer;
@@ -240,13 +241,13 @@ impl Store {
 
     /// Writes and syncs a part for snapshots to come. Blocks.
     pub fn write_part(&self, contents: impl Into<Packed>) -> Result<Part> {
-        self.begin_part(contents.into())?.finish()
+        self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor)?.fill(contents.into()))
     }
 
-    /// Makes the file for a part that will hold `contents`. Blocks.
-    pub fn begin_part(&self, contents: Packed) -> Result<PartDraft> {
+    /// Makes the file for a part that is written as its contents come. Blocks.
+    pub fn begin_part(&self) -> Result<PartDraft> {
         let writer = self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor))?;
-        Ok(PartDraft { shared: self.shared.clone(), writer, chunks: contents.0.into_iter() })
+        Ok(PartDraft::new(self.shared.clone(), writer))
     }
 
     /// Starts a copy of another store's snapshot. Blocks.

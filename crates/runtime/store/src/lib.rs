@@ -11,6 +11,7 @@
 mod batch;
 mod copy;
 mod deleted;
+mod draft;
 mod error;
 mod handle;
 mod index;
@@ -34,10 +35,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 pub use copy::SnapshotCopy;
+pub use draft::{PartDraft, SLICE_BYTES};
 pub use error::{Error, Result};
 pub use handle::{Store, Synced};
 pub use packed::{Packed, Packer};
-pub use part::{Part, PartDraft, PartReader};
+pub use part::{Part, PartReader};
 pub use recover::OnLoss;
 pub use snapshot::{Header, Manifest, Snapshot};
 

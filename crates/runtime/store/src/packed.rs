@@ -17,9 +17,9 @@ const STORED_PERCENT_MAX: usize = 60;
 pub struct Packed(pub(crate) Vec<(usize, Vec<u8>)>);
 
 impl Packed {
-    /// How many slices a [`PartDraft`](crate::PartDraft) writes it in.
-    pub fn slices(&self) -> usize {
-        self.0.len()
+    /// How many bytes it takes on disk.
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.iter().map(|(_, stored)| stored.len() as u64).sum()
     }
 }
 
@@ -35,16 +35,24 @@ impl<T: AsRef<[u8]> + ?Sized> From<&T> for Packed {
 #[derive(Default)]
 pub struct Packer {
     packed: Packed,
+    /// How many chunks the part has so far.
+    chunks: u64,
     plain: Vec<u8>,
     compressed: Vec<u8>,
 }
 
 impl Packer {
-    /// All that was written since the last call.
+    /// The whole chunks that have not been taken yet, if there are any.
+    pub fn take(&mut self) -> Option<Packed> {
+        (!self.packed.0.is_empty()).then(|| std::mem::take(&mut self.packed))
+    }
+
+    /// All that has not been taken. What is written next begins another part.
     pub fn finish(&mut self) -> Packed {
         if !self.plain.is_empty() {
             self.pack_chunk();
         }
+        self.chunks = 0;
         std::mem::take(&mut self.packed)
     }
 
@@ -64,7 +72,8 @@ impl Packer {
         put(&mut stored, &(length as u32));
         stored.extend(start);
         stored.extend_from_slice(rest);
-        stored.extend(checksum(self.packed.0.len() as u64, &stored));
+        stored.extend(checksum(self.chunks, &stored));
+        self.chunks += 1;
         self.packed.0.push((self.plain.len(), stored));
         self.plain.clear();
     }

@@ -5,7 +5,6 @@
 
 use std::io::{self, BufRead, Cursor, ErrorKind, Read};
 use std::sync::{Arc, Weak};
-use std::vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
@@ -113,7 +112,7 @@ impl Chunks {
         Self { name, file, offsets: vec![start], summary: Summary::default() }
     }
 
-    fn end(&self) -> u64 {
+    pub(crate) fn end(&self) -> u64 {
         *self.offsets.last().expect("the first offset is always there")
     }
 
@@ -243,30 +242,6 @@ impl Drop for Hold {
     }
 }
 
-/// A part that is written a slice at a time, so that its caller can leave the disk to the log in between.
-pub struct PartDraft {
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) writer: PartWriter,
-    pub(crate) chunks: vec::IntoIter<(usize, Vec<u8>)>,
-}
-
-impl PartDraft {
-    pub fn slices_left(&self) -> usize {
-        self.chunks.len()
-    }
-
-    /// Writes the next slice, of up to 1 MiB, if there is one. Blocks.
-    pub fn write_slice(&mut self) -> Result<()> {
-        let Some((size, stored)) = self.chunks.next() else { return Ok(()) };
-        self.shared.guard(|| self.writer.push(size, &stored, UNSYNCED_BYTES_MAX))
-    }
-
-    /// Writes all that is left, and syncs it. Blocks.
-    pub fn finish(self) -> Result<Part> {
-        self.shared.guard(|| self.writer.fill(Packed(self.chunks.collect())))
-    }
-}
-
 /// A part that is being written.
 pub(crate) struct PartWriter {
     pub(crate) chunks: Chunks,
@@ -300,9 +275,13 @@ impl PartWriter {
         self.chunks.file.write_at(start, stored)?;
         self.chunks.offsets.push(end);
         self.chunks.summary.add(size, stored);
-        if end - self.synced >= unsynced_max {
+        self.sync_if_over(unsynced_max)
+    }
+
+    pub(crate) fn sync_if_over(&mut self, unsynced_max: u64) -> Result<()> {
+        if self.chunks.end() - self.synced >= unsynced_max {
             self.chunks.file.sync()?;
-            self.synced = end;
+            self.synced = self.chunks.end();
         }
         Ok(())
     }

@@ -11,7 +11,6 @@ use store::{Header, Snapshot, Store};
 use tokio::sync::mpsc;
 
 use super::compaction::Compaction;
-use super::pacing::write_part;
 use super::shortcut::Offers;
 use crate::format::{Endorsement, SnapshotLabel, SnapshotMeta, encode};
 use crate::net::Traffic;
@@ -29,7 +28,7 @@ impl Chain {
         node.peers
             .seats()
             .for_each(|it| node.peers.tell(it, Traffic::Control, announcement.clone()));
-        let part = write_part(&node.snapshots, store, bytes, || !self.cuts.is_empty()).await?;
+        let part = self.pacer.finish(&node.snapshots, store, bytes).await?;
         let meta = encode(&(self.label(position), endorsement));
         let header = Header { last: position.stored(), hash: Some(hash), meta };
         self.add(header, part, needs, history);
@@ -72,7 +71,11 @@ pub(crate) async fn keep(
         tokio::select! {
             biased;
             Some(restored) = chains.recv() => chain = restored,
-            Some(cut) = chain.cuts.recv() => chain.write(node, store, cut).await?,
+            Some(delivery) = chain.deliveries.recv() => {
+                if let Some(cut) = chain.take(delivery, &node.snapshots, store).await? {
+                    chain.write(node, store, cut).await?;
+                }
+            }
             _ = announced.changed() => {}
         }
         let Some(snapshot) = chain.take_confirmed(peers).await else { continue };

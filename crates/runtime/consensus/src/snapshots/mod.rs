@@ -2,6 +2,6 @@
 
 mod compaction;
 pub(crate) mod cuts;
+pub(crate) mod pacing;
 pub(crate) mod shortcut;
 pub(crate) mod transfer;
-pub(crate) mod pacing;

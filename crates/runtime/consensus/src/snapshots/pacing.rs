@@ -1,33 +1,70 @@
-//! Spreads the writing of a part over time, since a sync of the log waits for whatever the disk has queued.
+//! Writes a part while its cut is being made, at an even rate, so that the log never waits behind much of it.
 
 use std::time::Duration;
 
 use host::Worker;
-use store::{Packed, Part, Store};
+use store::{Packed, Part, PartDraft, SLICE_BYTES, Store};
 use tokio::time::{Instant, sleep_until};
 
-/// A part takes at most this long, if its disk keeps up. A restart replays the blocks of that time too.
-const SPREAD_MAX: Duration = Duration::from_millis(500);
+/// A part is spread over this long, which is about what making a busy ledger's cut takes. Any longer,
+/// and a restart would have more to replay. See journal/pacing-snapshots.md.
+const SPREAD: Duration = Duration::from_millis(350);
 /// Slices begin at most this far apart, so a small part is soon written.
-const GAP_MAX: Duration = Duration::from_millis(25);
+const GAP_MAX: Duration = Duration::from_millis(6);
 
-/// Writes `contents` on the `worker`'s thread. It pauses between slices, unless a later cut `is_waiting`.
-pub(crate) async fn write_part<S: Send + 'static>(
-    worker: &Worker<S>,
-    store: &Store,
-    contents: Packed,
-    is_waiting: impl Fn() -> bool,
-) -> store::Result<Part> {
-    let (store, mut due) = (store.clone(), Instant::now());
-    if contents.slices() <= 1 {
-        return worker.run(move |_| store.write_part(contents)).await;
+/// Writes one part after another.
+#[derive(Default)]
+pub(crate) struct Pacer {
+    running: Option<(PartDraft, Pace)>,
+    /// How many the last part had, and so about how many the next will.
+    slices: u32,
+}
+
+struct Pace {
+    began: Instant,
+    slices: u32,
+}
+
+impl Pacer {
+    /// Writes more of a part, on the `worker`'s thread.
+    pub async fn write<S: Send + 'static>(
+        &mut self,
+        worker: &Worker<S>,
+        store: &Store,
+        bytes: Packed,
+    ) -> store::Result<()> {
+        let (mut draft, mut pace) = match self.running.take() {
+            Some(running) => running,
+            None => {
+                let (store, pace) = (store.clone(), Pace { began: Instant::now(), slices: 0 });
+                (worker.run(move |_| store.begin_part()).await?, pace)
+            }
+        };
+        draft.add(bytes);
+        let gap = GAP_MAX.min(SPREAD / self.slices.max(1));
+        while draft.has_slice() {
+            sleep_until(pace.began + SPREAD.min(gap * pace.slices)).await;
+            draft = worker.run(|_| draft.write_slice().map(|()| draft)).await?;
+            pace.slices += 1;
+        }
+        self.running = Some((draft, pace));
+        Ok(())
     }
-    let gap = GAP_MAX.min(SPREAD_MAX / contents.slices() as u32);
-    let mut draft = worker.run(move |_| store.begin_part(contents)).await?;
-    while draft.slices_left() > 1 && !is_waiting() {
-        draft = worker.run(|_| draft.write_slice().map(|()| draft)).await?;
-        due += gap;
-        sleep_until(due).await;
+
+    /// Writes the last `bytes` of a part, and syncs it.
+    pub async fn finish<S: Send + 'static>(
+        &mut self,
+        worker: &Worker<S>,
+        store: &Store,
+        bytes: Packed,
+    ) -> store::Result<Part> {
+        if self.running.is_none() && bytes.stored_bytes() < SLICE_BYTES {
+            let store = store.clone();
+            return worker.run(move |_| store.write_part(bytes)).await;
+        }
+        self.write(worker, store, bytes).await?;
+        let (draft, pace) = self.running.take().expect("it was just written to");
+        self.slices = pace.slices;
+        worker.run(|_| draft.finish()).await
     }
-    worker.run(|_| draft.finish()).await
 }

@@ -284,9 +284,10 @@ impl Mirror {
         let mut received = self.received.subscribe();
         loop {
             tokio::select! {
-                Some(Cut { position, hash, needs, bytes, history }) = chain.cuts.recv() => {
-                    let store = self.store.clone();
-                    let part = self.parts.run(move |_| store.write_part(bytes)).await?;
+                Some(delivery) = chain.deliveries.recv() => {
+                    let taken = chain.take(delivery, &self.parts, &self.store).await?;
+                    let Some(Cut { position, hash, needs, bytes, history }) = taken else { continue };
+                    let part = chain.pacer.finish(&self.parts, &self.store, bytes).await?;
                     let header = Header { last: position.stored(), hash: Some(hash), meta: vec![] };
                     chain.add(header, part, needs, history);
                 }
