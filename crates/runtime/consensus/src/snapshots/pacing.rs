@@ -68,3 +68,48 @@ impl Pacer {
         worker.run(|_| draft.finish()).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use host::simulated::World;
+    use store::Packer;
+
+    use super::*;
+    use crate::disk::folder;
+
+    /// How many milliseconds each part takes, if it has so many MiB and they come one at a time, `apart`.
+    async fn times<const N: usize>(parts: [usize; N], apart: Duration) -> [u128; N] {
+        let machine = World::new(1).machine("replica");
+        machine.set_job_delay(Duration::ZERO..Duration::from_micros(1));
+        let host = machine.start();
+        let store = folder::open(&host, "data".as_ref()).await.unwrap().store;
+        let (worker, mut pacer) = (host.worker("snapshot", ()), Pacer::default());
+        let noise = Vec::from_iter((0..1 << 17).flat_map(|_| host.random.u64().to_le_bytes()));
+        let (mut packer, mut times) = (Packer::default(), [0; N]);
+        for (mib, time) in parts.into_iter().zip(&mut times) {
+            let began = Instant::now();
+            for number in 0..mib as u32 {
+                sleep_until(began + apart * number).await;
+                packer.write_all(&noise).unwrap();
+                pacer.write(&worker, &store, packer.take().unwrap()).await.unwrap();
+            }
+            packer.write_all(b"end").unwrap();
+            let part = pacer.finish(&worker, &store, packer.finish()).await.unwrap();
+            *time = began.elapsed().as_millis();
+            assert!(part.read().unwrap() == [&noise.repeat(mib)[..], b"end"].concat());
+        }
+        times
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_part_is_spread_over_a_time_that_grows_with_it_up_to_a_bound() {
+        assert_eq!(times([0, 2, 20, 20, 10], Duration::ZERO).await, [0, 42, 350, 346, 171]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_part_that_is_made_slowly_is_on_disk_as_soon_as_it_is_whole() {
+        assert_eq!(times([4], Duration::from_millis(100)).await, [300]);
+    }
+}

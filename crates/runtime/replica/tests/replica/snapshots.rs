@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use host::simulated::World;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use wire::KEYS;
-use wire::stream::Consistency;
+use wire::stream::{Consistency, Evidence, Request, Response, Selection};
 
 use crate::group::{Group, Seat};
 use crate::held::Held;
@@ -61,6 +61,19 @@ async fn commands_are_answered_while_all_five_are_stuck_in_a_snapshot() {
     group.seats.iter_mut().for_each(Seat::power_off);
     group.seats.iter_mut().for_each(Seat::start);
     assert_everywhere(&group, COMMANDS).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn states_are_certified_while_all_five_are_stuck_in_a_snapshot() {
+    let (group, held) = ledger_holding("snapshot").await;
+    let connection = group.connect(0).await;
+    add_without_a_pause(&group).await;
+    assert!(held.iter().all(Held::has_work));
+    let from = group.client.now().await.unwrap();
+    let state = Request::Evidence(Evidence::State { from, records: Selection::None });
+    let asking = timeout(Duration::from_millis(300), connection.call(&state));
+    let (answer, ()) = tokio::join!(asking, add_without_a_pause(&group));
+    assert!(matches!(answer, Ok(Some(Response::Evidence(_)))), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]
