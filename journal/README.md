@@ -71,6 +71,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Snapshots as chains of cuts](incremental-snapshots.md)
 - [Cheaper cuts, and a quicker load](streaming-cuts.md)
 - [Smaller cuts, made between blocks](short-rows.md)
+- [Pacing the snapshots](pacing-snapshots.md)
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)
@@ -108,6 +109,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [The allocator, and huge pages](allocator.md)
 - [Running a block in phases](phases.md)
 - [Shards and threads](threads.md)
+- [Executing a block while it replicates](executing-early.md)
 - [What execution spends late in a crash](the-late-crash.md)
 
 ## Clients and gateways

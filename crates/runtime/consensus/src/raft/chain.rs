@@ -8,9 +8,9 @@ use openraft::type_config::alias::StoredMembershipOf;
 use store::{Header, Part, Snapshot, Store};
 use tokio::sync::{mpsc, watch};
 
+use super::pacing::Pacer;
 use crate::format::Types;
 use crate::machine::Delivery;
-use crate::snapshots::pacing::Pacer;
 use crate::{Cut, Cuts};
 
 /// How many written cuts may wait for a slower peer to reach them.

@@ -2,6 +2,7 @@
 
 mod chain;
 mod log;
+mod pacing;
 mod role;
 mod state;
 #[cfg(test)]

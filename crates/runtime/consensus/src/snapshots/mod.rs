@@ -2,6 +2,5 @@
 
 mod compaction;
 pub(crate) mod cuts;
-pub(crate) mod pacing;
 pub(crate) mod shortcut;
 pub(crate) mod transfer;
