@@ -5,20 +5,22 @@
 //! waits until this replica has executed all that was committed when it arrived, and the reads that
 //! arrive together share that wait.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::{Answer, Reading, Step};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 use wire::stream::{Consistency, Response};
 use wire::{
     BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, View,
 };
 
-use super::Reply;
+use super::{Reply, Server};
 use crate::execute::{LiveState, Reader};
 use crate::metrics::Stage;
 use crate::node::Node;
@@ -29,6 +31,8 @@ const VISIT_READS_MAX: usize = 256;
 const VISIT_TIME_MAX: u64 = 200;
 /// How many slow readings may run at once. The state keeps old rows for each.
 const SLOW_READS_MAX: usize = 4;
+/// How long a read waits for the block that it must follow. Its caller can then ask elsewhere.
+const BLOCK_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// By connection.
 type Waiting = Turns<u64, Fifo<Read>>;
@@ -59,11 +63,18 @@ enum Purpose {
 pub struct Reads {
     linearizable: UnboundedSender<Read>,
     committed: UnboundedSender<Read>,
+    after_block: UnboundedSender<(u64, Read)>,
 }
 
 impl Reads {
     pub fn query(&self, reply: Reply, query: Query, how: Consistency, turn: OwnedSemaphorePermit) {
         _ = self.queue(how).send(Read { reply, query, purpose: Purpose::Query, _turn: turn });
+    }
+
+    /// Answers once the state has this `block`.
+    pub fn query_after(&self, reply: Reply, query: Query, block: u64, turn: OwnedSemaphorePermit) {
+        let read = Read { reply, query, purpose: Purpose::Query, _turn: turn };
+        _ = self.after_block.send((block, read));
     }
 
     /// `query` is what the `question` asks.
@@ -113,14 +124,56 @@ impl Reads {
     }
 }
 
-/// Starts the tasks behind queries and snapshots.
+/// Starts the tasks behind a replica's queries and snapshots.
 pub fn start_reads(node: &Arc<Node>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
-    let (committed, for_desk) = mpsc::unbounded_channel();
-    let reads = Reads { linearizable, committed: committed.clone() };
-    tasks.spawn(pass_barriers(node.clone(), for_barrier, committed));
-    tasks.spawn(answer_in_turn(node.clone(), reader, for_desk));
+    let reads = Reads { linearizable, ..start_desk(node.clone(), reader, tasks) };
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone()));
     reads
+}
+
+/// The same for a server that takes no linearizable reads.
+pub fn start_desk(server: Arc<dyn Server>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
+    let (committed, for_desk) = mpsc::unbounded_channel();
+    let (after_block, for_blocks) = mpsc::unbounded_channel();
+    tasks.spawn(await_blocks(server.clone(), for_blocks, committed.clone()));
+    tasks.spawn(answer_in_turn(server, reader, for_desk));
+    Reads { linearizable: mpsc::unbounded_channel().0, committed, after_block }
+}
+
+async fn await_blocks(
+    server: Arc<dyn Server>,
+    mut reads: UnboundedReceiver<(u64, Read)>,
+    desk: UnboundedSender<Read>,
+) {
+    let (mut heads, mut arrived) = (server.head().clone(), vec![]);
+    // By block and number, and the same in order of arrival.
+    let (mut waiting, mut deadlines, mut number) = (BTreeMap::new(), VecDeque::new(), 0u64);
+    loop {
+        let next_deadline = deadlines.front().map_or_else(Instant::now, |(at, _)| *at);
+        tokio::select! {
+            count = reads.recv_many(&mut arrived, usize::MAX) => if count == 0 { return },
+            changed = timeout_at(next_deadline, heads.changed()), if !waiting.is_empty() => {
+                if matches!(changed, Ok(Err(_))) { return }
+            }
+        }
+        let now = Instant::now();
+        for (block, read) in arrived.drain(..) {
+            number += 1;
+            waiting.insert((block, number), read);
+            deadlines.push_back((now + BLOCK_WAIT_MAX, (block, number)));
+        }
+        let executed = heads.borrow_and_update().as_ref().map(|head| head.block.number);
+        while let Some(due) = waiting.first_entry().filter(|it| Some(it.key().0) <= executed) {
+            _ = desk.send(due.remove());
+        }
+        while let Some((_, key)) =
+            deadlines.pop_front_if(|(at, key)| *at <= now || !waiting.contains_key(key))
+        {
+            let late = waiting.remove(&key).into_iter();
+            late.for_each(|it| it.reply.refuse(Refusal::unavailable("this server is behind")));
+        }
+    }
 }
 
 async fn pass_barriers(
@@ -140,8 +193,12 @@ async fn pass_barriers(
     }
 }
 
-async fn answer_in_turn(node: Arc<Node>, reader: Reader, mut reads: UnboundedReceiver<Read>) {
-    let (worker, unsent) = (node.host.worker("query", ()), Arc::<Mutex<Unsent>>::default());
+async fn answer_in_turn(
+    server: Arc<dyn Server>,
+    reader: Reader,
+    mut reads: UnboundedReceiver<Read>,
+) {
+    let (worker, unsent) = (server.host().worker("query", ()), Arc::<Mutex<Unsent>>::default());
     let (mut desk, mut arrived) = (Desk::default(), vec![]);
     loop {
         if (desk.is_idle() || !reads.is_empty())
@@ -152,16 +209,16 @@ async fn answer_in_turn(node: Arc<Node>, reader: Reader, mut reads: UnboundedRec
         for read in arrived.drain(..) {
             desk.waiting.push((read.reply.connection.id, ()), read, 1);
         }
-        let (node, worker, unsent) = (node.clone(), worker.clone(), unsent.clone());
+        let (server, worker, unsent) = (server.clone(), worker.clone(), unsent.clone());
         desk = reader
             .visit(move |state| {
-                let answered = desk.visit(&node, state);
+                let answered = desk.visit(&*server, state);
                 let count = answered.len();
                 for (read, answer) in answered {
                     unsent.lock().push((read.reply.connection.id, ()), (read, answer), 1);
                 }
                 let next = std::iter::from_fn(move || Some(unsent.lock().pop()?.0));
-                worker.submit(move |()| send(&node, next.take(count)));
+                worker.submit(move |()| send(&*server, next.take(count)));
                 desk
             })
             .await;
@@ -191,10 +248,10 @@ impl Desk {
     }
 
     /// Takes one step of a slow read, and begins as many others as there is time for.
-    fn visit(&mut self, node: &Node, state: Option<&mut State>) -> Answered {
-        let began = node.now();
+    fn visit(&mut self, server: &dyn Server, state: Option<&mut State>) -> Answered {
+        let began = server.now();
         let loaded = state.ok_or_else(|| Refusal::unavailable("this replica has no state yet"));
-        let state = match node.require_sound().and(loaded) {
+        let state = match server.require_sound().and(loaded) {
             Ok(state) => state,
             Err(refusal) => return self.refuse_all(&refusal),
         };
@@ -215,11 +272,11 @@ impl Desk {
                 }
                 Reading::Slow(step) => self.slow.push_back((read, state.block(), step)),
             }
-            if node.now() - began >= VISIT_TIME_MAX {
+            if server.now() - began >= VISIT_TIME_MAX {
                 break;
             }
         }
-        node.metrics.time(Stage::Query, began, node.now());
+        server.metrics().time(Stage::Query, began, server.now());
         answered
     }
 
@@ -231,7 +288,7 @@ impl Desk {
     }
 }
 
-fn send(node: &Node, answered: impl Iterator<Item = Ready>) {
+fn send(server: &dyn Server, answered: impl Iterator<Item = Ready>) {
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
         let (at, answer) = match answer {
             Ok((at, answer)) => (at, answer()),
@@ -244,7 +301,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>) {
             // A gateway must see this one, to turn to another replica.
             (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal),
             (answer, Purpose::Signed(question)) => {
-                let (origin, key) = (node.config.origin(), &node.config.identity);
+                let (origin, key) = (server.config().origin(), &server.config().identity);
                 read.reply.send(Response::SignedAnswer(question.answer(origin, at, answer, key)));
             }
             (Err(refusal), _) => read.refuse(refusal),
@@ -254,7 +311,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>) {
                 else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
-                let config = &node.config;
+                let config = server.config();
                 let of = (config.deployment.id, config.ledger, command);
                 let signed =
                     SignedOutcome::new(&of, at.stamp, receipt.as_deref(), &config.identity);
@@ -264,7 +321,7 @@ fn send(node: &Node, answered: impl Iterator<Item = Ready>) {
                 let View::Revoked(orders) = view else {
                     unreachable!("a ledger answers the query that it was asked");
                 };
-                let (deployment, key) = (node.config.deployment.id, &node.config.identity);
+                let (deployment, key) = (server.config().deployment.id, &server.config().identity);
                 read.reply
                     .send(Response::Revoked(SignedRevocations::sign_all(deployment, &orders, key)));
             }

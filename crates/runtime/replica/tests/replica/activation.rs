@@ -171,5 +171,6 @@ async fn activation_waits_until_every_replica_has_converted_its_state() {
     install(&mut group, [follower], Version::V6).await;
     assert_activates(&group, &signed).await;
     pass(1_000).await;
-    assert_eq!((PREPARED.get(), UNPREPARED.get()), (2 * KEYS, 0));
+    // Nothing waits for an observer, so it converts only as it executes the activation.
+    assert_eq!((PREPARED.get(), UNPREPARED.get()), (2 * KEYS, group.observers.len()));
 }

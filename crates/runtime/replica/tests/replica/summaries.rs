@@ -5,18 +5,18 @@ use host::simulated::{DiskFault, World};
 use tidewater_replica::Options;
 use wire::{Event, Refusal};
 
-use crate::group::{Group, Seat};
+use crate::group::{Group, Observer, Seat};
 use crate::notebook::{add, breach};
 use crate::{HOME, alice, pass};
 
 /// A ledger whose records hold about a hundred commands.
-async fn cramped(summaries_bytes_max: Option<u64>) -> Group {
+pub async fn cramped(summaries_bytes_max: Option<u64>) -> Group {
     let options =
         Options { records_bytes_max: 32 << 10, summaries_bytes_max, ..crate::frequent_snapshots() };
     Group::start(&World::new(2), HOME, options).await
 }
 
-async fn flood(group: &Group) {
+pub async fn flood(group: &Group) {
     for _ in 0..400 {
         group.run(&alice(), add(alice().public(), 1)).await;
     }
@@ -24,7 +24,7 @@ async fn flood(group: &Group) {
 }
 
 /// The blocks with a breach that a history finds, going on from block `after`.
-async fn breaches(group: &Group, after: u64) -> Result<Vec<u64>, Error> {
+pub async fn breaches(group: &Group, after: u64) -> Result<Vec<u64>, Error> {
     let last = group.client.overview().await.unwrap().at.number;
     let (mut summaries, mut blocks) = (group.client.summaries(after, None), vec![]);
     while summaries.position() < last {
@@ -43,13 +43,15 @@ async fn no_flood_of_orders_and_no_power_cut_costs_a_history_an_event() {
         blocks.push(group.run(&alice(), breach()).await.block);
         flood(&group).await;
         group.seats.iter_mut().for_each(Seat::power_off);
+        group.observers.iter_mut().for_each(Observer::power_off);
         group.seats.iter_mut().for_each(Seat::start);
+        group.observers.iter_mut().for_each(Observer::start);
     }
     let gone = group.client.records(blocks[1]).next().await;
     assert!(matches!(gone, Err(Error::Refused(Refusal::RecordsGone { .. }))));
     assert_eq!(breaches(&group, 0).await.unwrap(), blocks);
     assert_eq!(breaches(&group, blocks[0] + 3).await.unwrap(), blocks[1..]);
-    assert!(group.metric(0, "summary_bytes").await < 8_000.0);
+    assert!(group.observer_metric(0, "summary_bytes").await < 8_000.0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,7 +76,7 @@ async fn summaries_keep_to_their_own_bound_and_say_where_they_start() {
     blocks.retain(|block| *block > oldest);
     assert_eq!(found, blocks);
     assert!((200..400).contains(&blocks.len()), "{}", blocks.len());
-    assert!(group.metric(0, "summary_bytes").await < 20_000.0);
+    assert!(group.observer_metric(0, "summary_bytes").await < 20_000.0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -120,7 +122,9 @@ async fn a_restart_from_a_snapshot_that_is_older_than_every_record_leaves_no_gap
     pass(21_000).await;
     flood(&group).await;
     group.seats.iter_mut().for_each(Seat::kill);
+    group.observers.iter_mut().for_each(Observer::kill);
     group.seats.iter_mut().for_each(Seat::start);
+    group.observers.iter_mut().for_each(Observer::start);
     flood(&group).await;
     assert_eq!(breaches(&group, 0).await.unwrap(), [block]);
 }
@@ -128,14 +132,15 @@ async fn a_restart_from_a_snapshot_that_is_older_than_every_record_leaves_no_gap
 #[tokio::test(start_paused = true)]
 async fn records_outstay_their_bound_while_their_summaries_cannot_be_written() {
     let mut group = cramped(None).await;
-    let volumes = [0, 1, 2, 3, 4].map(|seat| group.world.machine(&format!("volume {seat}")));
-    for (seat, volume) in group.seats.iter_mut().zip(&volumes) {
-        crate::records::restart_with_folder_on(seat, "summaries", volume);
+    let volumes = [0, 1].map(|index| group.world.machine(&format!("volume {index}")));
+    for (observer, volume) in group.observers.iter_mut().zip(&volumes) {
+        observer.kill();
+        observer.start_on(crate::disks::mount(observer.machine.start(), "summaries", volume));
     }
     let block = group.run(&alice(), breach()).await.block;
     volumes.iter().for_each(|volume| volume.fail_disk_after(0, DiskFault::Full));
     flood(&group).await;
-    assert!(group.metric(0, "record_failures_total").await > 0.0);
+    assert!(group.observer_metric(0, "record_failures_total").await > 0.0);
     volumes.iter().for_each(|volume| volume.mend_disk());
     pass(2_000).await;
     let gone = group.client.records(0).next().await;
