@@ -47,6 +47,7 @@ So the blocks that are cut and saved are those of 0.4.0, and a rolling upgrade n
 - **From version 6, a row is saved unchanged only if its last copy is growing old.** It has a turn in every eighth cut, and passes it if it was saved in its last turn or since. 0.4.0 could not go on with such a chain, so version 5 keeps the sixteenths.
   Rows that all change at once and then rest come back in eight cuts of sixteen, at twice the old rate.
 - **Certifying no longer waits for the disk.** A replica that is still writing its last part makes a cut that is only hashed.
+- **Observers and standbys copy their rows half a second late,** since they sign nothing. They cut the same blocks, and on one machine their work and writes no longer meet the replicas'.
 - **The trees are built as soon as a state is loaded.** The first cut after a restart used to begin that.
 
 RESULTS

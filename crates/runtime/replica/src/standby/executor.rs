@@ -56,6 +56,7 @@ pub async fn start<R: Rules>(
     tasks: &mut JoinSet<()>,
 ) -> Machine<R> {
     let machine = Machine::new(host, config, outputs);
+    machine.delay_cuts();
     machine.rechecks().recall().await;
     tasks.spawn(machine.rechecks().keep());
     tasks.spawn(machine.copy_between_blocks());
