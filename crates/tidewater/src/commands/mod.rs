@@ -76,6 +76,7 @@ commands! {
     Funding(trader::past::Funding),
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
+    Redeem(trader::gate::Redeem),
     Agent(trader::keys::Agent),
     SubAccount(trader::sub_accounts::SubAccount),
     Statement(trader::history::Statement),
@@ -98,6 +99,7 @@ commands! {
     Operator(operator::Operator),
     History(history::History),
     Mint(trader::funds::Mint),
+    Gate(trader::gate::Gate),
     FundPool(trader::funds::FundPool),
 
     // Watching risk

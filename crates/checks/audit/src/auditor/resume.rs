@@ -32,6 +32,7 @@ impl Model {
         if !bytes.is_empty() {
             money.read_overtimes(bytes)?;
             money.read_corrections(bytes)?;
+            money.read_gates(bytes)?;
         }
         Ok(Self(ledgers, money))
     }
@@ -77,6 +78,7 @@ impl Auditor {
             money.repaired_accounts(),
             money.overtimes(),
             money.corrections(),
+            money.gates(),
         ))
     }
 
