@@ -33,7 +33,7 @@ Replay runs at about 1.4 times real time in a crash: 1.3 and 1.6 s of log took 0
 
 | Design | Log to replay | Bytes from a venue replica | Outcome |
 | --- | --- | --- | --- |
-| Every second, in slices | 0.4 to 1.4 s | BYTES | Chosen |
+| Every second, in slices | 0.4 to 1.4 s | Under 29 MB/s | Chosen |
 | Every 10 s | Up to 10 s, so 7 s more outage (computed) | About 12 MB/s (estimated) | Rejected: no gain in p99 beyond slices, and a restart fails by far |
 | Every second to the page cache, and synced once a minute | As now after a kill, and over a minute after a power cut | About 6 MB/s (estimated) | Rejected: a power cut is the likeliest way to lose all five |
 | An offset for each ledger's cuts | | | Rejected by reading `backing`. A statement needs a collateral ledger's state from before the venue's and one from after. Cuts at one moment usually serve as both. With any offset, a statement waits for the next second or carries a second's messages |
@@ -49,8 +49,6 @@ So the blocks that are cut and saved are those of 0.4.0, and a rolling upgrade n
 - **Certifying no longer waits for the disk.** A replica that is still writing its last part makes a cut that is only hashed.
 - **Observers and standbys copy their rows half a second late,** since they sign nothing. They cut the same blocks, and on one machine their work and writes no longer meet the replicas'.
 - **The trees are built as soon as a state is loaded.** The first cut after a restart used to begin that.
-
-RESULTS
 
 ## What binds
 
