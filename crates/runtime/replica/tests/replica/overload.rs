@@ -126,7 +126,9 @@ async fn a_reader_that_takes_nothing_holds_up_nobody_and_is_cut_off() {
 
 #[tokio::test(start_paused = true)]
 async fn idle_connections_make_way_for_newcomers_and_time_out() {
-    let group = Group::home().await;
+    let mut group = Group::home().await;
+    // Their connections would be counted too.
+    group.observers.iter_mut().for_each(crate::group::Observer::kill);
     let [_, follower, ..] = group.ranks().await;
     let topic = Topic::Account { account: alice().public() };
     let mut feed = group.subscribe(follower, Request::Subscribe { topic, resume: None }).await;
