@@ -11,7 +11,7 @@ from collections.abc import Coroutine
 import aiohttp
 
 from checker.record import Command, Exchange, Feed, Read, Record, is_final
-from checker.signing import Key, Owner, SubAccount, command_id, id_hash, revocable_request
+from checker.signing import Key, Owner, SubAccount, command_id, id_hash
 from checker.units import SECOND, VENUE, Json, now
 
 PATIENCE_S = 4.0
@@ -119,19 +119,24 @@ class Client:
             self._spawn(self._resend_later(entry, body, self._random.uniform(0, 15)))
         return done
 
-    async def submit_and_revoke(self, key: Owner, order: Json) -> None:
-        """Races an order that opens risk against its revocation, as a lying gateway could."""
-        secret = os.urandom(8)
-        entry, body = await self._sign(key, VENUE, order, 3, secret)
-        wanted = {"orders": [command_id(entry.command)], "secrets": [secret.hex()], "replicas": []}
+    async def submit_and_bar(self, key: Owner, order: Json) -> None:
+        """Races an order against a later cancel of its session, as a lying gateway could."""
+        count = self._random.getrandbits(63) | self._random.choice([0, 0xFFFFFF])
+        entry, body = await self._sign(key, VENUE, order, 3, count)
+        nothing = {"type": "trade", "instructions": [{"type": "cancel", "order": {"id": 0}}]}
+
+        async def bar() -> None:
+            await self._until_final(*await self._sign(key, VENUE, nothing, 3, count + 1))
+            wanted = {"orders": [command_id(entry.command)], "replicas": []}
+            answer = await self.request("/v1/revoke", wanted)
+            lists = answer.body["lists"] if answer.status == 200 else []
+            entry.is_listed = any(id_hash(entry.command) in it["orders"] for it in lists)
 
         async def send() -> None:
             await asyncio.sleep(self._random.choice([0, 0.002, 0.005, 0.5]))
             await self._until_final(entry, body)
 
-        _, answer = await asyncio.gather(send(), self.request("/v1/revoke", wanted))
-        lists = answer.body["lists"] if answer.status == 200 else []
-        entry.is_revoked = any(id_hash(entry.command) in it["orders"] for it in lists)
+        await asyncio.gather(send(), bar())
 
     async def forge(self, victim: Key, thief: Key, ledger: int, action: Json) -> None:
         entry, body = await self._sign(victim, ledger, action, 5)
@@ -166,7 +171,7 @@ class Client:
             await asyncio.sleep(0.02)
 
     async def _sign(
-        self, key: Owner, ledger: int, action: Json, life_s: float, secret: bytes | None = None
+        self, key: Owner, ledger: int, action: Json, life_s: float, count: int | None = None
     ) -> tuple[Command, Json]:
         if isinstance(key, SubAccount):
             action, key = key.parents_action(action), key.parent
@@ -178,7 +183,9 @@ class Client:
             "deployment": self.record.deployment["id"],
             "ledger": ledger,
             "signer": key.public,
-            "request": revocable_request(deadline, secret) if secret else os.urandom(16).hex(),
+            "request": (
+                (os.urandom(8) if count is None else count.to_bytes(8)) + os.urandom(8)
+            ).hex(),
             "deadline": deadline,
             "action": action,
         }

@@ -28,7 +28,7 @@ class Command:
     #: another deployment, "unapproved" if it acts for a stranger, "reused" if its id was decided.
     flaw: str | None = None
     #: Whether a replica has listed it among the orders that can never run.
-    is_revoked: bool = False
+    is_listed: bool = False
 
 
 @dataclass

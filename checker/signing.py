@@ -1,7 +1,6 @@
 """Keys, and the bytes of a command as docs/signing.md describes them."""
 
 import hashlib
-import os
 from collections.abc import Callable
 from pathlib import Path
 
@@ -162,7 +161,7 @@ def command_id(command: Json) -> Json:
 
 
 def id_hash(command: Json) -> str:
-    """How a list of revoked orders names it."""
+    """How a list of orders that can never run names it."""
     fields = _fields(signer=_HEX, request=_HEX, deadline=_U64, digest=_HEX)
     return hashlib.sha256(fields(command_id(command))).hexdigest()
 
@@ -200,8 +199,3 @@ class SubAccount:
 
 
 Owner = Key | SubAccount
-
-
-def revocable_request(deadline: int, secret: bytes) -> str:
-    hashed = hashlib.sha256(b"tidewater/secret/1\0" + deadline.to_bytes(8, "little") + secret)
-    return (os.urandom(8) + hashed.digest()[:8]).hex()

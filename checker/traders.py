@@ -223,7 +223,7 @@ class Traders:
             self._record.market, "buy", ONE, "post_only", 20, client_id=os.urandom(16).hex()
         )
         if self._random.random() < 0.2:
-            await self._client.submit_and_revoke(key, trade(bid))
+            await self._client.submit_and_bar(key, trade(bid))
         else:
             await self._at_venue(key, trade(bid))
         if self._random.random() < 0.1:

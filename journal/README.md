@@ -89,6 +89,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Why orders were shed while execution was idle](orders-served.md)
 - [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
+- [Making overload cheap, with sessions and windows](cheap-overload.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)

@@ -19,3 +19,5 @@ The last option was built, and a sequence number limits what it bars.
 - **A gateway gains a little.** While it carries a signer's fresh cancel, it can bar any order of that signer that it has seen, and [that the cancel could have overtaken](bugs/carrier-of-a-cancel-stops-a-close.md). The order gets a receipt that says so.
 - **It is bounded,** and a cancel is never refused for want of room here. Past [the limits](../docs/limits.md#a-leaders-queues) a resend can still run. To displace an order with 3 s to live, a flood must add 350,000 a second.
 - **It does not order commands that nobody shed.** A client must still resend its unanswered commands in order, ahead of new ones.
+
+Version 6 replaced all of this with [the sequence number](cheap-overload.md).

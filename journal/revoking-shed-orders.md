@@ -34,3 +34,5 @@ Only the last was built, so the costs of the others are estimates.
 - **A restore loses revocations** with the other results of its blocks. The simulator, whose restores take under 3 s, ran a revoked order that way in seed 212.
 
 [The runs](rereading-the-listings.md#the-runs) have its gain.
+
+Version 6 replaced revoking with [sessions](cheap-overload.md), and kept the signed lists.

@@ -70,7 +70,7 @@ MUST_HAPPEN = (
     "misaddressed commands",
     "reused commands",
     "unapproved commands",
-    "revoked orders",
+    "barred orders",
     "passed deadlines",
     "unknown outcomes",
     "forgotten outcomes",

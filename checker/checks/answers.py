@@ -55,11 +55,11 @@ def deadlines_hold(facts: Facts) -> Findings:
 
 
 def flawed_commands_refused(facts: Facts) -> Findings:
-    """Nothing runs that is forged, misaddressed, unapproved or revoked, or reuses a request id."""
+    """Nothing runs that is forged, misaddressed, unapproved or barred, or reuses a request id."""
     for command in facts.record.commands:
-        facts.judged["revoked orders"] += command.is_revoked
-        if command.is_revoked and any(send.status == 200 for send in command.sends):
-            yield f"the revoked order {command.command} was accepted"
+        facts.judged["barred orders"] += command.is_listed
+        if command.is_listed and any(send.status == 200 for send in command.sends):
+            yield f"the barred order {command.command} was accepted"
         if command.flaw:
             facts.judged[f"{command.flaw} commands"] += 1
             if any(send.status == 200 for send in command.sends):

@@ -107,8 +107,8 @@ def a_forgery_is_accepted(facts: Facts) -> None:
 
 
 @caught_by(answers.flawed_commands_refused)
-def a_revoked_order_runs(facts: Facts) -> None:
-    next(c for c in facts.record.commands if c.is_revoked).sends[0].status = 200
+def a_barred_order_runs(facts: Facts) -> None:
+    next(c for c in facts.record.commands if c.is_listed).sends[0].status = 200
 
 
 @caught_by(answers.flawed_commands_refused)

@@ -1,4 +1,4 @@
-# Whoever carried a cancel could stop any of its signer's closes (partly fixed)
+# Whoever carried a cancel could stop any of its signer's closes
 
 **Found by:** reading [the fix that caused it](../barring-overtaken-orders.md). No release had it.
 
@@ -16,3 +16,5 @@ A cancel used to spare at most 64 orders, so a gateway could hide a close behind
 **Cost:** Hashes for each shed close, and for each close that arrives while an order with a later deadline is barred.
 
 **Test:** `a_gateway_cannot_stop_a_close_with_a_cancel_of_something_else`, `a_gateway_cannot_stop_a_close_with_an_earlier_cancel_of_all`, `a_cancel_bars_the_orders_called_before_it_and_one_signed_in_advance_bars_all`, and the libraries' tests of counting. `a_gateway_cannot_stop_the_close_of_a_client_that_counts_no_calls` is expected to fail.
+
+**Ended** by [sessions](../cheap-overload.md). Only the signer's own counts now say which order came before a cancel, and those tests are gone with the names.

@@ -15,6 +15,7 @@ from signer import ID
 from tidewater import SecretKey
 
 KEY, BOB = SecretKey(bytes(32)), SecretKey(b"\xb0" * 32).public
+BARRIER = [{"type": "cancel", "order": {"id": 0}}]
 ACCOUNT = f"/v1/accounts/{KEY.public}"
 OPERATORS = [SecretKey(bytes([n] * 32)) for n in range(20, 25)]
 SEATS = ", ".join(f'{{ identity = "{signer.public(it)}" }}' for it in signer.REPLICAS)
@@ -74,6 +75,9 @@ class Gateway(BaseHTTPRequestHandler):
         body = self.server.body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         path, sign = self.path, None
         match path.split("/")[2:]:
+            case ["commands"] if body["command"]["action"].get("instructions") == BARRIER:
+                self.server.barriers.append(body["command"])
+                return self.reply((429, {}, b""))
             case ["commands"]:
                 self.server.commands.append(body["command"])
                 if "tidewater-signed" in self.headers:
@@ -98,7 +102,7 @@ def start(tls=None):
     if tls:
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         server.url = server.url.replace("http:", "https:")
-    server.asked, server.commands = [], []
+    server.asked, server.commands, server.barriers = [], [], []
     server.evidence, server.sign_read = signer.evidence, signer.read
     swapped = [asset(0, "GOLD"), asset(1, "SALT")]
     listed = [{"asset": it, "price": None, "fresh": False} for it in swapped]

@@ -10,9 +10,11 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 import signer
-from stand_in import KEY, after, clock, with_a_market
+from stand_in import ID, KEY, after, clock, with_a_market
 from tidewater import AsyncClient, OutcomeUnknown, Refused, feeds, orders
+from tidewater.barriers import Barriers
 from tidewater.ccxt import AsyncTidewater
+from tidewater.transport import Transport
 
 AT = {"number": 5, "term": 1, "stamp": 50, "height": 1}
 RESTS = 200, {"done": {"results": [{"type": "placed", "order": 7, "open": "1"}]}}
@@ -207,3 +209,22 @@ def test_no_cancel_overtakes_its_order_on_a_real_cluster(cluster, tmp_path):
     assert any(it.open for it in asyncio.run(with_the_client()))
     assert any(isinstance(it, dict) for it in asyncio.run(with_ccxt()))
     assert owner.account().orders == []
+
+
+def test_one_barrier_bars_the_shed_orders_once_the_calls_before_them_are_answered(gateway):
+    async def story():
+        transport = Transport([gateway.url], 5, None)
+        barriers, action = Barriers(transport), {"type": "trade", "instructions": [bid(1)]}
+        order = {"deployment": ID, "ledger": 0, "signer": KEY.public, "deadline": 1}
+        with barriers.sparing(action, 5), barriers.sparing(action, 9):
+            with barriers.sparing(action, 6):
+                shed = (barriers.bar(order | {"action": action}, it, KEY) for it in (4, 3, 2))
+                await asyncio.gather(*shed)
+                waiting = asyncio.create_task(barriers.bar(order | {"action": action}, 7, KEY))
+            await asyncio.sleep(0.1)
+            assert len(gateway.barriers) == 1
+        await waiting
+        await transport.close()
+
+    asyncio.run(story())
+    assert [int(it["request"][:16], 16) for it in gateway.barriers] == [5, 8]

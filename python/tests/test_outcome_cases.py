@@ -72,6 +72,7 @@ def test_outcome(case, gateway, file):
     )
     if "revoked" in case:
         gateway.answers["/v1/revoke"] = lambda: signed_lists(copies[0], **case["revoked"])
+    gateway.answers["/v1/ledgers/0/versions"]["value"]["active"] = case.get("version", 4)
     # Only where the client is meant to give up does its patience run out.
     patience = 1 if case["outcome"] == "unknown" or case["copies"] is None else 60
     options = {"deployment": file, "patience": patience, "trusts_gateway": "trusted" in case}
@@ -81,11 +82,14 @@ def test_outcome(case, gateway, file):
         else:
             assert outcome_of(lambda: client.execute(0, action)) == case["outcome"]
     assert copies == [copies[0]] * (case["copies"] or len(copies))
+    if "barrier" in case:
+        first, *barriers = (int(it["request"][:16], 16) for it in [copies[0], *gateway.barriers])
+        assert barriers == [first + 1] * case["barrier"]
 
 
-def test_a_gateway_that_revokes_an_order_unasked_is_left(start_gateway, file):
+def test_a_gateway_that_lets_a_cancel_pass_an_order_is_left(start_gateway, file):
     first, second = start_gateway(), start_gateway()
-    first.answers["/v1/commands"] = answer("revoked")
+    first.answers["/v1/commands"] = answer("barred")
     second.answers["/v1/commands"] = answer("placed")
     with Client([first.url, second.url], KEY, deployment=file, trusts_gateway=True) as client:
         told = [outcome_of(lambda: client.execute(0, TABLE["actions"]["order"])) for _ in range(2)]

@@ -18,6 +18,11 @@ export function opensRisk(action: Action): boolean {
   return action.type === "trade" && action.instructions.some(opens);
 }
 
+/** Whether it is a trade that does more than cancel. */
+export function hasOrders(action: Action): boolean {
+  return opensRisk(action) || (action.type === "trade" && action.instructions.some(isPlacing));
+}
+
 /** Whether `done` could be this action's result. One that could not settles nothing. */
 export function fits(action: Action, done: Done): boolean {
   if (action.type === "trade") {

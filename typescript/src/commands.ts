@@ -1,6 +1,6 @@
 /** Signs commands, has them sent in the order of their calls, and has their outcomes decided. */
 
-import { opensRisk } from "./actions.js";
+import { hasOrders, opensRisk } from "./actions.js";
 import { Clocks } from "./clocks.js";
 import { type Directory, invalid } from "./directory.js";
 import { Refused } from "./errors.js";
@@ -9,8 +9,8 @@ import type { SecretKey } from "./keys.js";
 import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
 import type { Reads } from "./reads.js";
-import { countCall, newRequest } from "./revocations.js";
 import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
+import { Session, newRequest } from "./session.js";
 import type { Sockets } from "./sockets.js";
 import { milliseconds, now } from "./time.js";
 
@@ -31,6 +31,7 @@ export interface CommandOptions {
 
 export class Commands {
   readonly #outcomes: Outcomes;
+  readonly #session: Session;
   readonly #clocks: Clocks;
   readonly #beforeSending: CommandOptions["beforeSending"];
   readonly #deadlineMs: number;
@@ -48,6 +49,7 @@ export class Commands {
   ) {
     this.#beforeSending = beforeSending;
     this.#outcomes = new Outcomes(gateways, reads);
+    this.#session = new Session(gateways);
     this.#clocks = new Clocks(gateways, reads, milliseconds(clockSkewMax));
     this.#deadlineMs = milliseconds(deadline);
     this.#orderDeadlineMs = milliseconds(orderDeadline);
@@ -57,7 +59,7 @@ export class Commands {
     ledger: LedgerId,
     given: Action,
     expires = this.#expiry(given),
-    start?: string,
+    count?: bigint,
   ): Promise<Signed> {
     if (!this.key) throw new TypeError("this client has no key, so it can only read");
     requireSizeInRange(given);
@@ -69,7 +71,7 @@ export class Commands {
       deployment: this.reads.deployment.id,
       ledger,
       signer: this.key.publicKey,
-      request: await newRequest(deadline, start),
+      request: newRequest(count),
       deadline,
       action,
     });
@@ -77,32 +79,48 @@ export class Commands {
 
   execute(ledger: LedgerId, action: Action): Promise<Done> {
     const expires = this.#expiry(action);
-    const start = action.type === "trade" ? countCall() : undefined;
-    return this.#start(ledger, this.sign(ledger, action, expires, start), expires);
+    const count = action.type === "trade" ? this.#session.countCall() : undefined;
+    return this.#start(ledger, this.sign(ledger, action, expires, count), expires, count);
   }
 
   resend(signed: Signed): Promise<Done> {
     return this.#start(signed.command.ledger, Promise.resolve(signed));
   }
 
-  #start(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {
+  #start(
+    ledger: LedgerId,
+    signing: Promise<Signed>,
+    expires?: number,
+    count?: bigint,
+  ): Promise<Done> {
     const announced = signing.then((signed) => {
       this.#beforeSending?.(signed, result);
+      if (count && hasOrders(signed.command.action)) this.#session.sending.add(count);
       return signed;
     });
-    const result: Promise<Done> = this.#settle(ledger, announced, expires);
+    const result: Promise<Done> = this.#settle(ledger, announced, expires, count);
     return result;
   }
 
-  async #settle(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Done> {
+  async #settle(
+    ledger: LedgerId,
+    signing: Promise<Signed>,
+    expires?: number,
+    count?: bigint,
+  ): Promise<Done> {
     const url = this.gateways.current;
     if (!this.reads.trustsGateway) this.reads.replicas.prepare(ledger, url);
     const report = await this.#sendInTurn(ledger, signing, expires);
+    if (count) this.#session.sending.delete(count);
     // A gateway can answer every request in time, and still be too slow for a deadline.
     if (expires && "reason" in report && report.reason.code === "deadline_passed")
       this.gateways.leave(url);
     try {
-      return await this.#outcomes.decide(await signing, report, expires);
+      const [signed, { key }] = [await signing, this];
+      const bar = async () => {
+        if (count && key) await this.#session.bar(signed.command, count, key);
+      };
+      return await this.#outcomes.decide(signed, report, expires, bar);
     } catch (error) {
       // The ledger's clock may have jumped.
       if (!(error instanceof Refused) || error.code === "deadline_passed")

@@ -208,10 +208,6 @@ interface Revoked {
 
 const revoked = record<Revoked>({ deployment: id, orders: list(hex(32)) });
 
-export function secretBytes(value: api.Revocation): Bytes {
-  return encode("tidewater/secret/1", revocation, value);
-}
-
 export function revokedBytes(value: Revoked): Bytes {
   return encode("tidewater/revoked/1", revoked, value);
 }

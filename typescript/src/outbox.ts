@@ -120,8 +120,8 @@ class Round {
     private readonly signedResults: boolean,
     private readonly gatewayCount: number,
     private readonly take: () => Entry | undefined,
-    /** The gateway had the only copy of an order, and has revoked it unasked. */
-    private readonly onRevoked: () => void,
+    /** The gateway had the only copy of an order, and has let a later cancel pass it. */
+    private readonly onBarred: () => void,
     private readonly onEnd: () => void,
   ) {}
 
@@ -164,8 +164,7 @@ class Round {
     this.#bytes -= entry.text.length;
     this.#lastIdByFate[fate] = Math.max(this.#lastIdByFate[fate]!, id);
     const isOverloaded = report?.type === "refused" && report.reason.code === "overloaded";
-    if (isOverloaded && !entry.isInDoubt && opensRisk(entry.signed.command.action))
-      this.onRevoked();
+    if (isOverloaded && !entry.isInDoubt && opensRisk(entry.signed.command.action)) this.onBarred();
     entry.isInDoubt ||= fate !== Fate.TurnedAway;
     if (report) entry.report(report);
     else this.failed.push({ id, entry, fate, cause });

@@ -5,15 +5,14 @@
  * trusted, only a receipt that a replica has signed counts.
  */
 
-import { opensRisk } from "./actions.js";
 import { resultBytes, signerOf } from "./answers.js";
 import { outcomeBytes, signingBytes } from "./encoding.js";
 import { OutcomeUnknown, type Reason, Refused } from "./errors.js";
 import { type Gateways, body } from "./gateways.js";
 import { sha256 } from "./keys.js";
+import { Lists } from "./lists.js";
 import type { Report } from "./outbox.js";
-import { type Reads, VENUE } from "./reads.js";
-import { Revocations } from "./revocations.js";
+import type { Reads } from "./reads.js";
 import type { Command, CommandId, Done, Signed, SignedAnswer } from "./schema.js";
 import { ATTEMPT_MS, backoffMs, now, sleep } from "./time.js";
 
@@ -26,17 +25,22 @@ const SHED: Reason = {
 };
 
 export class Outcomes {
-  readonly #revocations: Revocations;
+  readonly #lists: Lists;
 
   constructor(
     private readonly gateways: Gateways,
     private readonly reads: Reads,
   ) {
-    this.#revocations = new Revocations(gateways, reads);
+    this.#lists = new Lists(gateways, reads);
   }
 
-  /** What was done. Otherwise this throws `Refused` or `OutcomeUnknown`. */
-  async decide(signed: Signed, report: Report, expires = 0): Promise<Done> {
+  /** What was done. Otherwise this throws `Refused` or `OutcomeUnknown`. `bar` can stop a shed order. */
+  async decide(
+    signed: Signed,
+    report: Report,
+    expires = 0,
+    bar?: () => Promise<void>,
+  ): Promise<Done> {
     if (report.type === "unsent") throw new Refused(report.reason);
     if (report.type === "unknown")
       throw new OutcomeUnknown(signed, report.cause, report.isForgotten);
@@ -53,7 +57,8 @@ export class Outcomes {
       receipt = await this.#receipt(command);
     } else if (report.type === "refused") {
       const isLate = report.reason.code === "deadline_passed";
-      if (isBelieved || (isLate && (await this.#revoke(command)))) throw new Refused(report.reason);
+      if (isBelieved || (isLate && (await this.#isListed(command))))
+        throw new Refused(report.reason);
       // A copy of a command that is too new could run after an activation.
       if (report.reason.code === "not_activated") turnedAway = report.reason;
       receipt = await (turnedAway
@@ -62,7 +67,9 @@ export class Outcomes {
     } else {
       if (isBelieved && report.wasOnlyShed) throw new Refused(SHED);
       if (report.wasOnlyShed) turnedAway = SHED;
-      receipt = await this.#finalReceipt(command, report.wasOnlyShed, expires);
+      const mayBeListed = report.wasOnlyShed && (await this.#lists.mayName(command));
+      if (mayBeListed) await bar?.();
+      receipt = await this.#finalReceipt(command, mayBeListed, expires);
     }
     if (!receipt) {
       const claim = report.type === "refused" ? report.reason.code : `that it was ${report.type}`;
@@ -85,10 +92,8 @@ export class Outcomes {
     return this.gateways.ask(believes, () => false).catch(() => false);
   }
 
-  /** Whether it is an order that opens risk, and a replica signs that it can now never run. */
-  async #revoke(command: Command): Promise<boolean> {
-    const isOrder = command.ledger === VENUE && opensRisk(command.action);
-    return isOrder && this.#revocations.revoke(await idOf(command));
+  async #isListed(command: Command): Promise<boolean> {
+    return (await this.#lists.mayName(command)) && this.#lists.names(await idOf(command));
   }
 
   /** There is none while the command may still run, or if no replica says. */
@@ -122,14 +127,14 @@ export class Outcomes {
     return null;
   }
 
-  /** A gateway still has the bytes, so one that has not run can until it is revoked or `expires`. */
+  /** A gateway still has the bytes, so one that has not run can until it is barred or `expires`. */
   async #finalReceipt(
     command: Command,
-    wasShed: boolean,
+    mayBeListed: boolean,
     expires: number,
   ): Promise<Receipt | null> {
     const ask = async () =>
-      wasShed && (await this.#revoke(command)) ? { error: SHED } : this.#receipt(command);
+      mayBeListed && (await this.#isListed(command)) ? { error: SHED } : this.#receipt(command);
     let receipt = await ask();
     const waitMs = expires - now();
     if (receipt || waitMs > this.gateways.patienceMs) return receipt;

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { Client, FalseAnswer, OutcomeUnknown, SecretKey, orders } from "../src/index.js";
 import { sleep } from "../src/time.js";
 import { eventually } from "./cluster.js";
-import { StandIn } from "./stand-in.js";
+import { StandIn, countOf } from "./stand-in.js";
 
 const ORDER = orders.limit(0, "buy", "1", "100");
 const EXIT = orders.limit(0, "sell", "1", "100", { reduce_only: true });
@@ -34,9 +34,9 @@ test("a shed command is not resent behind the cancel that overtook it", async (c
   assert.equal(gateway.commands.length, 2);
 });
 
-test("a gateway that revokes an order unasked is left", async (context) => {
+test("a gateway that lets a cancel pass an order is left", async (context) => {
   const [first, second] = [new StandIn(), new StandIn()];
-  first.answer = () => "revoked";
+  first.answer = () => "barred";
   const client = await first.client(context, { trustsGateway: true }, [
     await second.start(context),
   ]);
@@ -200,9 +200,25 @@ test("request ids count trades in the order of their calls", async (context) => 
   const gateway = new StandIn();
   const client = await gateway.client(context);
   await Promise.all([ORDER, orders.cancelAll(), EXIT].map((it) => client.order(it)));
-  const numbers = gateway.commands.map((it) => BigInt(`0x${it.request.slice(0, 16)}`));
+  const numbers = gateway.commands.map(countOf);
   assert.deepEqual(
     numbers.map((it) => it - numbers[0]!),
     [0n, 1n, 2n],
   );
+});
+
+test("a barrier waits until the orders before the shed one are answered", async (context) => {
+  const gateway = new StandIn();
+  gateway.answer = (copy) => (copy ? "overloaded" : undefined);
+  gateway.revoked = { by: "replica", names: "it" };
+  const client = await gateway.client(context);
+  const calls = Promise.allSettled([ORDER, ORDER].map((it) => client.order(it)));
+  await eventually(() => gateway.commands.length === 2);
+  await sleep(100);
+  assert.equal(gateway.barriers.length, 0);
+  const body = { error: { code: "overloaded" }, retry: "resend" };
+  gateway.socket!.send(JSON.stringify({ type: "result", id: 1, status: 429, body }));
+  await calls;
+  const [first, , ...barriers] = [...gateway.commands, ...gateway.barriers].map(countOf);
+  assert.deepEqual(barriers, [first! + 2n]);
 });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
 import { type Done, OutcomeUnknown, Refused } from "../src/index.js";
-import { StandIn, TABLE } from "./stand-in.js";
+import { StandIn, TABLE, countOf } from "./stand-in.js";
 
 async function outcomeOf(call: Promise<Done>): Promise<string | undefined> {
   try {
@@ -25,6 +25,7 @@ for (const it of TABLE.cases) {
     gateway.answer = (copy) => it.answers[copy] ?? it.answers.at(-1);
     gateway.signed = it.signed;
     gateway.revoked = it.revoked;
+    gateway.version = it.version;
     // Only where the client is meant to give up does its patience run out.
     const patience = it.outcome === "unknown" || !it.copies ? "1s" : "60s";
     const client = await gateway.client(context, { trustsGateway: it.trusted, patience });
@@ -32,5 +33,7 @@ for (const it of TABLE.cases) {
     assert.equal(await outcomeOf(call), it.outcome);
     const copies = gateway.commands;
     assert.deepEqual(copies, Array(it.copies ?? copies.length).fill(copies[0]));
+    if (it.barrier !== undefined)
+      assert.deepEqual(gateway.barriers.map(countOf), it.barrier ? [countOf(copies[0]!) + 1n] : []);
   });
 }

@@ -33,6 +33,8 @@ interface Case {
   answers: string[];
   signed?: { by: string; receipt: string | null };
   revoked?: { by: string; names: string };
+  version?: number;
+  barrier?: boolean;
   outcome: string;
   copies: number | null;
 }
@@ -101,6 +103,8 @@ export const DEPLOYMENT: api.Deployment = {
 
 const VENUE = { deployment: DEPLOYMENT.id, ledger: 0 };
 
+export const countOf = ({ request }: api.Command) => BigInt(`0x${request.slice(0, 16)}`);
+
 export class StandIn {
   readonly requests: api.FeedRequest[] = [];
   readonly commands: api.Command[] = [];
@@ -111,6 +115,9 @@ export class StandIn {
   file = (whole: api.Deployment): api.Deployment | null => whole;
   signed?: Case["signed"];
   revoked?: Case["revoked"];
+  version?: number;
+  /** Only barriers come by HTTP. They get no result. */
+  readonly barriers: api.Command[] = [];
   signedStamp = 1;
   aheadSeconds = 0;
   term = 1;
@@ -199,7 +206,10 @@ export class StandIn {
   async #read(asked: Question): Promise<object> {
     const { type } = JSON.parse(asked.query) as api.Query;
     const at = { term: this.term, stamp: this.signedStamp };
-    const answer = type === "listings" ? await this.#route("/v1/listings", "") : { at, value: {} };
+    const answer =
+      type === "listings"
+        ? await this.#route("/v1/listings", "")
+        : { at, value: { active: this.version } };
     return this.reshape(await signedRead(this.service.reader, this.tamper(asked), answer!));
   }
 
@@ -222,7 +232,8 @@ export class StandIn {
     if (path.endsWith("/margin")) return { at };
     if (path.endsWith("/clock")) return { now: Date.now() * 1e3 + this.aheadSeconds * 1e6 };
     if (path === "/v1/revoke") return this.#lists(JSON.parse(body) as api.RevocationWanted);
-    if (!this.signed) return null;
+    if (path === "/v1/commands") this.barriers.push((JSON.parse(body) as api.Signed).command);
+    if (path === "/v1/commands" || !this.signed) return null;
     const [{ by, receipt: name }, stamp] = [this.signed, this.signedStamp];
     const { command } = JSON.parse(body) as api.OutcomeWanted;
     const receipt = JSON.stringify(name && TABLE.answers[name]!.body);

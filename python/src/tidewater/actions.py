@@ -16,6 +16,11 @@ def opens_risk(action: Json) -> bool:
     )
 
 
+def has_orders(action: Json) -> bool:
+    """Whether it is a trade that does more than cancel."""
+    return action["type"] == "trade" and not only_cancels(action)
+
+
 def only_cancels(action: Json) -> bool:
     """Whether it only cancels orders, at once or by a switch."""
     if action["type"] != "trade":

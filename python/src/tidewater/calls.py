@@ -10,7 +10,6 @@ import secrets
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from functools import cache
 
 from .errors import unsent
 from .loops import PerLoop
@@ -21,12 +20,6 @@ CANCELS_SHARE = 0.05
 """How much of its patience a cancel spends behind calls that wait for releases."""
 
 
-@cache
-def _counter(process: int) -> Iterator[int]:
-    """A forked process must not go on with its parent's count."""
-    return itertools.count(secrets.randbits(63))
-
-
 class Call:
     """A user's call that will send one command."""
 
@@ -35,7 +28,7 @@ class Call:
         """The `uptime()` from which its command's deadline counts."""
         self.line: _Line | None = None
         self.number: int | None = None
-        """Its place among this process's calls, which keeps an earlier cancel from barring it."""
+        """Its place among this client's calls. A cancel bars the orders with lower numbers."""
         self.only_cancels = self.opens_risk = False
 
     def leave(self) -> None:
@@ -145,11 +138,15 @@ class CallOrder:
 
     def __init__(self) -> None:
         self._lines = PerLoop(lambda: defaultdict[int | None, _Line](_Line))
+        self._counters = defaultdict[int, Iterator[int]](
+            lambda: itertools.count(secrets.randbits(63))
+        )
+        """By process, since a forked one must not go on with its parent's count."""
 
     def join(self, call: Call, ledger: int | None) -> None:
         """Gives `call` a place, unless it has had one. `None` is any collateral ledger."""
         if call.line is None:
-            call.number = next(_counter(os.getpid()))
+            call.number = next(self._counters[os.getpid()])
             self._lines.get()[VENUE if ledger == VENUE else None].join(call)
 
     @contextmanager

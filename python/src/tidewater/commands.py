@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import partial
 
 from .actions import only_cancels, opens_risk
+from .barriers import Barriers, new_request
 from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
@@ -21,7 +22,6 @@ from .outcomes import Outcomes, may_run
 from .reads import Reads
 from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import Answer
-from .revocations import new_request
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, Transport
@@ -48,11 +48,12 @@ class Commands:
         deadline: int,
         order_deadline: int,
     ) -> None:
-        self._trust, self._outcomes = trust, Outcomes(transport, trust, reads.replicas)
+        self._trust, self._outcomes = trust, Outcomes(transport, trust, reads)
         self.reports = Reports(reads, directory)
         self.order = CallOrder()
         outbox = partial(Outbox, transport, sockets, signed_results=not trust.trusts_gateway)
         self._outboxes = PerLoop(lambda: defaultdict[int, Outbox](outbox))
+        self._barriers = PerLoop(lambda: Barriers(transport))
         self._transport, self._directory, self._clocks = transport, directory, clocks
         self._key, self._deadline, self._order_deadline = key, deadline, order_deadline
         is_own = account is None or (key is not None and account.lower() == key.public)
@@ -79,7 +80,7 @@ class Commands:
             "deployment": deployment,
             "ledger": ledger,
             "signer": self._key.public,
-            "request": new_request(deadline, number),
+            "request": new_request(number),
             "deadline": deadline,
             "action": action,
         }
@@ -101,7 +102,7 @@ class Commands:
             await call.turn(expires)
         # Nothing is awaited from here until the command is in the outbox, which keeps its place.
         try:
-            return await self._settle(signed, expires)
+            return await self._settle(signed, expires, number)
         except OutcomeUnknown as unknown:
             left = self._clocks.most_left(signed["command"]["deadline"], expires)
             unknown.runs_until = time.monotonic() + left
@@ -119,10 +120,10 @@ class Commands:
             await call.turn(waits_until)
         return await self._settle(signed, None)
 
-    async def _settle(self, signed: Json, expires: float | None) -> Json:
+    async def _settle(self, signed: Json, expires: float | None, number: int | None = None) -> Json:
         """`expires` is the `uptime()` of a new command's deadline. A resend has none."""
         try:
-            answer, turned_away = await self._send(signed, expires)
+            answer, turned_away = await self._send(signed, expires, number)
             if isinstance(answer, Refused):
                 raise turned_away if turned_away and answer.code == "deadline_passed" else answer
             if signed["command"]["action"]["type"] == "timed_report":
@@ -137,15 +138,19 @@ class Commands:
                 raise OutcomeUnknown(signed, refusal) from refusal
             raise
 
-    async def _send(self, signed: Json, expires: float | None) -> tuple[Answer, Refused | None]:
+    async def _send(
+        self, signed: Json, expires: float | None, number: int | None
+    ) -> tuple[Answer, Refused | None]:
         """The answer, and why every copy was turned away, if each was."""
         command, is_trusted = signed["command"], self._trust.trusts_gateway
         gives_up = uptime() + self._transport.patience + ATTEMPT_SECONDS
         self._outcomes.prepare(command["ledger"])
+        barriers = self._barriers.get()
         turned_away: Refused | None
         try:
             outbox, life = self._outboxes.get()[command["ledger"]], self._life_of(command["action"])
-            said = await outbox.send(signed, expires, life / 1e6)
+            with barriers.sparing(command["action"], number):
+                said = await outbox.send(signed, expires, life / 1e6)
             claim = None if is_trusted or said.envelope else said.answer
             # A copy of a command that is too new could run after an activation.
             if not isinstance(claim, Refused) or claim.code != "not_activated":
@@ -156,7 +161,9 @@ class Commands:
                 raise _shed() from None
             turned_away = _shed() if was_shed else None
         # A gateway still has the bytes, so only the ledger can say that they will never run.
-        answer = await self._outcomes.watch(command, was_shed, expires or 0.0, gives_up)
+        key = self._key
+        bar = partial(barriers.bar, command, number, key) if key and number is not None else None
+        answer = await self._outcomes.watch(command, was_shed, bar, expires or 0.0, gives_up)
         if answer is None:
             raise _shed()
         return answer, turned_away

@@ -195,10 +195,6 @@ def ledger_bytes(deployment: str, ledger: int) -> bytes:
     return _id(deployment) + _u16(ledger)
 
 
-def secret_bytes(deadline: int, secret: bytes) -> bytes:
-    return b"tidewater/secret/1\0" + _integer(8)(deadline) + secret
-
-
 def revoked_bytes(deployment: str, orders: list[str]) -> bytes:
     return b"tidewater/revoked/1\0" + _id(deployment) + _list(_hex(32))(orders)
 

@@ -113,7 +113,7 @@ class _Copy:
         """On the socket, where later copies have higher ones."""
         self.fate = _Fate.UNANSWERED
         self.blames_gateway = False
-        """Whether its gateway was too slow for it, or had the only copy and revoked it unasked."""
+        """Whether its gateway was too slow for it, or let a later cancel pass the only copy."""
         self.error: Exception | None = None
         """Why its command needs another copy, if it does."""
 

@@ -7,17 +7,18 @@ trusted, only a receipt that a replica has signed counts.
 import asyncio
 import hashlib
 import json
+from collections.abc import Awaitable, Callable
 
 import aiohttp
 
-from .actions import is_inadmissible, opens_risk
+from .actions import is_inadmissible
 from .answers import signer_of, signer_of_result
-from .calls import VENUE
 from .encoding import outcome_bytes, signing_bytes
 from .errors import Refused, Unreachable, reading_answer
-from .replicas import Replicas, unsigned
+from .lists import Lists
+from .reads import Reads
+from .replicas import unsigned
 from .results import SIGNED_RESULT, Answer, Said, answer_in, said_in
-from .revocations import Revocations
 from .transport import NO_ANSWER, Transport, Unsettled, json_reader, parse_object, pauses
 from .trust import Trust
 from .uptime import uptime
@@ -25,9 +26,9 @@ from .values import Json
 
 
 class Outcomes:
-    def __init__(self, transport: Transport, trust: Trust, replicas: Replicas) -> None:
-        self._transport, self._trust, self._replicas = transport, trust, replicas
-        self._revocations = Revocations(transport, trust, replicas)
+    def __init__(self, transport: Transport, trust: Trust, reads: Reads) -> None:
+        self._transport, self._trust, self._replicas = transport, trust, reads.replicas
+        self._lists = Lists(transport, trust, reads)
 
     def prepare(self, ledger: int) -> None:
         if not self._trust.trusts_gateway:
@@ -41,7 +42,7 @@ class Outcomes:
         if isinstance(claim, Refused):
             if may_run(claim) or is_inadmissible(command["action"]):
                 return claim
-            if claim.code == "deadline_passed" and await self._revoke(command):
+            if claim.code == "deadline_passed" and await self._is_listed(command):
                 return claim
         if said.envelope or not isinstance(claim, Refused):
             self._transport.leave(said.gateway)
@@ -62,15 +63,22 @@ class Outcomes:
         raise Unreachable(f"{said.gateway} says {words}, but no replica confirms it{cause}")
 
     async def watch(
-        self, command: Json, was_shed: bool, expires: float, gives_up: float
+        self,
+        command: Json,
+        was_shed: bool,
+        bar: Callable[[], Awaitable[None]] | None,
+        expires: float,
+        gives_up: float,
     ) -> Answer | None:
         """The answer, without sending the command.
 
-        One that has not run has an answer only once it `expires`. But an order that `was_shed` is
-        revoked, and the result is `None` once a replica has signed that it can never run.
+        One that has not run has an answer only once it `expires`. But `bar` can stop an order that
+        `was_shed`, and the result is `None` once a replica has signed that it can never run.
         """
-        waits = pauses()
-        while not (was_shed and await self._revoke(command)):
+        waits, may_be_listed = pauses(), was_shed and await self._lists.may_name(command)
+        if bar and may_be_listed:
+            await bar()
+        while not (may_be_listed and await self._lists.names(_id_of(command))):
             answer = await self._transport.at_any(lambda url, *_: self._ask(url, command))
             if answer is not None:
                 return answer
@@ -88,10 +96,8 @@ class Outcomes:
             lambda url, *_: self._replicas.believes(ledger, url, signer)
         )
 
-    async def _revoke(self, command: Json) -> bool:
-        """Whether it is an order that opens risk, and a replica signs that it can now never run."""
-        is_order = command["ledger"] == VENUE and opens_risk(command["action"])
-        return is_order and await self._revocations.revoke(_id_of(command))
+    async def _is_listed(self, command: Json) -> bool:
+        return await self._lists.may_name(command) and await self._lists.names(_id_of(command))
 
     async def _ask(self, url: str, command: Json) -> Answer | None:
         """What a replica has signed. There is nothing while the command may still run."""

@@ -48,7 +48,8 @@ struct OutcomeWanted {
 struct RevocationWanted {
     #[schema(max_items = 256)]
     orders: Vec<CommandId>,
-    /// One for each order.
+    /// Ignored. Clients of 0.4.0 send one for each order.
+    #[serde(default)]
     secrets: Vec<OrderSecret>,
     /// The identities that you can check, as for an outcome.
     replicas: Vec<Key>,
@@ -129,17 +130,17 @@ async fn outcome(
     Ok(Json(upstream.signed_outcome(command, replicas).await?))
 }
 
-/// Make the shedding of orders final
+/// Which shed orders can never run, signed by a replica
 ///
-/// An order that opens risk, and that a replica's list names, has not run and never will. One that no
-/// list names has run, or could not be revoked: ask again after its deadline, and then for its outcome.
+/// An order that opens risk, and that a list names, has not run and never will. One that no list names has
+/// run, or still can: ask again after a later cancel of its session or its deadline, and then for its outcome.
 #[utoipa::path(post, path = "/v1/revoke", request_body = RevocationWanted, responses((status = OK, body = Revoked)))]
 async fn revoke(
     State(gateway): State<Gateway>,
     Extension(permit): Extension<Permit>,
-    Body(RevocationWanted { orders, secrets, replicas }, _): Body<RevocationWanted>,
+    Body(RevocationWanted { orders, replicas, .. }, _): Body<RevocationWanted>,
 ) -> Answer<Revoked> {
-    let lists = gateway.venue().clone().revoke(orders, secrets, replicas, permit.caller).await?;
+    let lists = gateway.venue().clone().signed_lists(orders, replicas, permit.caller).await?;
     Ok(Json(Revoked { lists }))
 }
 

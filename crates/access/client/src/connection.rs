@@ -18,7 +18,6 @@ use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, Stamp, decode, encode};
 
-use crate::congestion::Trade;
 use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber};
 
 /// How long connecting, TLS and the greeting may take together.
@@ -183,16 +182,17 @@ impl Connection {
         self.submit_encoded(request, None)
     }
 
-    /// The same for a command, which may be a `trade` for a leader.
+    /// The same for a command. A connection is first come, first served, so on a narrow path a cancel waits
+    /// for the orders ahead of it. Those are shed here once they have waited for `wait_max`.
     pub(crate) fn submit_encoded(
         &self,
         request: Bytes,
-        trade: Option<Trade>,
+        wait_max: Option<Duration>,
     ) -> oneshot::Receiver<Response> {
         let (sender, answer) = oneshot::channel();
         match Refusal::unless_within("bytes", request.len() + size_of::<u64>(), CALL_BYTES_MAX) {
-            Ok(()) => self.send(match trade {
-                Some(it) => Outgoing::Trade(self.new_id(), request, sender, it, Instant::now()),
+            Ok(()) => self.send(match wait_max {
+                Some(it) => Outgoing::Orders(self.new_id(), request, sender, Instant::now() + it),
                 None => Outgoing::Call(self.new_id(), request, sender),
             }),
             Err(refusal) => drop(sender.send(Response::Refused(refusal))),

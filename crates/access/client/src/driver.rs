@@ -18,9 +18,8 @@ use tokio::task::coop::{has_budget_remaining, unconstrained};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
-use wire::{LastAnswer, Stamp, decode, encode};
+use wire::{LastAnswer, Refusal, Stamp, decode, encode};
 
-use crate::congestion::{Congestion, Trade};
 use crate::{Map, Overflow};
 
 /// A server that says nothing for this long is asked for its status.
@@ -84,8 +83,8 @@ impl Mark {
 
 pub(crate) enum Outgoing {
     Call(u64, Bytes, oneshot::Sender<Response>),
-    /// A call to a leader that submits a trade, and when it was made.
-    Trade(u64, Bytes, oneshot::Sender<Response>, Trade, Instant),
+    /// A call that submits orders to a leader. It is shed if it is still here at that time.
+    Orders(u64, Bytes, oneshot::Sender<Response>, Instant),
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),
     Mark(u64),
@@ -116,7 +115,6 @@ pub(crate) struct Driver {
     shared: Arc<Shared>,
     calls: Map<u64, oneshot::Sender<Response>>,
     subscribers: Map<u64, Subscriber>,
-    congestion: Congestion,
     last_signed: LastAnswer,
     progress: u64,
     feeds: usize,
@@ -146,7 +144,6 @@ impl Driver {
             progress,
             feeds,
             mark,
-            congestion: Congestion::default(),
             last_signed: LastAnswer::default(),
             newest: Stamp(0),
             idle_periods: 0,
@@ -248,14 +245,11 @@ impl Driver {
                 self.feeds += usize::from(subscriber.is_feed);
                 self.subscribers.insert(id, subscriber);
             }
-            Outgoing::Trade(id, request, answer, trade, queued_at) => {
-                match self.congestion.admit(id, trade, queued_at) {
-                    Ok(notice) => {
-                        notice.inspect(|it| self.write(OWN_CALL, &encode(it)));
-                        self.send(Outgoing::Call(id, request, answer));
-                    }
-                    Err(refusal) => drop(answer.send(Response::Refused(refusal))),
-                }
+            Outgoing::Orders(_, _, answer, shed_at) if Instant::now() > shed_at => {
+                _ = answer.send(Response::Refused(Refusal::Overloaded));
+            }
+            Outgoing::Orders(id, request, answer, _) => {
+                self.send(Outgoing::Call(id, request, answer))
             }
             Outgoing::Unsubscribe(id) => self.unsubscribe(id),
             Outgoing::Mark(id) => self.write(id, &encode(&Request::Mark)),

@@ -54,10 +54,10 @@ pub const CONNECTION_QUERIES_MAX: usize = 64;
 /// Its questions about commands' outcomes, of which as many are asked at once. Further ones are
 /// `overloaded`. Each shed order brings one, so waiting for them would make later orders expire.
 pub const CONNECTION_OUTCOMES_MAX: usize = 2_048;
-/// Orders that are being revoked, over all connections. Callers take turns at more.
-pub const REVOKED_ORDERS_MAX: usize = 128 * wire::REVOCATIONS_MAX;
+/// Orders that a follower is being asked about, over all connections. Callers take turns at more.
+pub const LISTED_ORDERS_MAX: usize = 128 * wire::REVOCATIONS_MAX;
 /// How long one waits for that. An order's usual deadline has then passed.
-pub const REVOCATION_WAIT_MAX: Duration = Duration::from_secs(3);
+pub const LIST_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Queries that one ledger's follower has at once. Further ones wait their turn.
 pub const QUERIES_MAX: usize = 1_024;
 /// Of those, the queries of conflated feeds, which thus leave room for all others.

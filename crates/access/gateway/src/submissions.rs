@@ -7,13 +7,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use client::Forwarded;
-use client::overtaking::{Cancel, ShedOrders};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use host::Host;
 use tokio::time::Instant;
-use wire::{CommandKind, Encoding, Key, OVERTAKEN_MAX, Refusal, ShedOrder, Signed};
+use wire::{CommandKind, Encoding, Refusal, Signed};
 
 use crate::Upstream;
 use crate::backlog::Backlog;
@@ -25,23 +24,14 @@ type Ticket = (u64, usize);
 /// A command's id, and what became of it.
 pub type CommandAnswer = (u64, Result<Forwarded, Refusal>);
 
-/// What is kept of a command during its check, which may shed it.
-struct Arrival {
-    ticket: Ticket,
-    encoding: Option<Encoding>,
-    number: u64,
-    signer: Key,
-    order: Option<ShedOrder>,
-}
+/// What is kept of a command during its check.
+type Arrival = (Ticket, Option<Encoding>);
 
 pub struct Submissions {
     upstream: Arc<Upstream>,
     quota: Arc<Quota>,
     backlog: Backlog,
     checks: Checks<Arrival>,
-    last_number: u64,
-    /// These may be forged, so only a cancel on this connection takes them along.
-    shed: ShedOrders,
     forwarded: FuturesUnordered<BoxFuture<'static, (Ticket, Result<Forwarded, Refusal>)>>,
 }
 
@@ -50,8 +40,7 @@ impl Submissions {
         let (backlog, forwarded) = Default::default();
         let checks = Checks::new(host, upstream.shedding.clone());
         let quota = Arc::new(upstream.quota());
-        let shed = upstream.shed.sibling();
-        Self { upstream, quota, backlog, checks, last_number: 0, shed, forwarded }
+        Self { upstream, quota, backlog, checks, forwarded }
     }
 
     /// Whether the connection may be read for further commands.
@@ -78,25 +67,11 @@ impl Submissions {
         signed: Signed,
         encoding: Option<Encoding>,
     ) -> Result<(), Refusal> {
-        let may_shed = signed.command.action.opens_risk() && !self.backlog.is_quiet();
-        self.last_number += 1;
-        let arrival = Arrival {
-            ticket: (id, bytes),
-            encoding,
-            number: self.last_number,
-            signer: signed.command.signer,
-            order: ShedOrder::of(&signed.command),
-        };
-        let admitted = self.backlog.admit(bytes, CommandKind::of(&signed.command.action));
-        admitted.inspect_err(|_| self.note_shed(&arrival))?;
-        self.checks.add(arrival, signed, may_shed);
+        let action = &signed.command.action;
+        let may_shed = (action.opens_risk() || action.is_barrier()) && !self.backlog.is_quiet();
+        self.backlog.admit(bytes, CommandKind::of(action))?;
+        self.checks.add(((id, bytes), encoding), signed, may_shed);
         Ok(())
-    }
-
-    fn note_shed(&mut self, arrival: &Arrival) {
-        if let Some(order) = &arrival.order {
-            self.shed.add(&arrival.signer, arrival.number, order.clone());
-        }
     }
 
     /// Ready once some commands have moved on, which may have made room. It gives those that now
@@ -116,19 +91,7 @@ impl Submissions {
     }
 
     fn forward(&mut self, checked: Checked<Arrival>) {
-        for (arrival, verified) in checked {
-            let Arrival { ticket: (id, bytes), encoding, number, signer, .. } = arrival;
-            match &verified {
-                Err(Refusal::Overloaded) => self.note_shed(&arrival),
-                Ok(command) if command.command().action.takes_orders_back() => {
-                    let cancel = Cancel::of(command.command());
-                    let overtaken = self.shed.take(&signer, number, &cancel, OVERTAKEN_MAX);
-                    for (_, order) in overtaken.orders.into_iter().rev() {
-                        self.upstream.leader.note_shed(&signer, order);
-                    }
-                }
-                _ => {}
-            }
+        for (((id, bytes), encoding), verified) in checked {
             let (upstream, quota) = (self.upstream.clone(), self.quota.clone());
             let receipt = async move { upstream.submit(verified?, bytes, encoding, &quota).await };
             self.forwarded.push(receipt.map(move |it| ((id, bytes), it)).boxed());

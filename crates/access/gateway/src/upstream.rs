@@ -9,7 +9,6 @@ use std::time::Duration;
 use admission::shedding::Shedding;
 use admission::turns::{Caller, Turn, Turns};
 use bytes::Bytes;
-use client::overtaking::ShedOrders;
 use client::{At, Forwarded, Ledger};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -39,16 +38,12 @@ pub struct Upstream {
     /// For committed reads, which then neither wait behind linearizable ones nor need a leader.
     survivor: Ledger,
     prover: Prover,
-    /// For revocations, which then do not wait behind the orders that are being shed.
-    revoker: Ledger,
-    revoked_orders: Turns,
+    listed_orders: Turns,
     pub(crate) topics: Topics,
     pub(crate) lanes: Lanes,
     pub(crate) metrics: Arc<Metrics>,
     /// How long orders may wait for their signature checks here.
     pub(crate) shedding: Arc<Mutex<Shedding>>,
-    /// The room that connections share for the orders that they shed unchecked.
-    pub(crate) shed: ShedOrders,
     quota: Quota,
     queries: Arc<Semaphore>,
     /// By encoded request.
@@ -85,12 +80,10 @@ impl Upstream {
             follower: follower.clone(),
             survivor: follower.survivor(),
             prover: Prover::new(follower),
-            revoker: leader.separate(),
-            revoked_orders: Turns::new(REVOKED_ORDERS_MAX),
+            listed_orders: Turns::new(LISTED_ORDERS_MAX),
             topics: Topics::new(follower),
             lanes: Lanes::default(),
             shedding: Arc::default(),
-            shed: ShedOrders::default(),
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
@@ -125,12 +118,7 @@ impl Upstream {
         encoding: Option<Encoding>,
         quota: &Quota,
     ) -> Result<Forwarded, Refusal> {
-        let _room =
-            quota.take(CommandKind::of(&command.command().action), bytes).inspect_err(|_| {
-                if let Some(order) = ShedOrder::of(command.command()) {
-                    self.leader.note_shed(&command.command().signer, order);
-                }
-            })?;
+        let _room = quota.take(CommandKind::of(&command.command().action), bytes)?;
         let start = Instant::now();
         let receipt = self.leader.forward_command_as(command.into_signed(), encoding).await;
         self.metrics.commands.observe(start.elapsed().as_secs_f64());
@@ -244,11 +232,10 @@ impl Upstream {
         .await
     }
 
-    /// Revokes `orders` together with other callers', and gives the signed lists that name any of them.
-    pub async fn revoke(
+    /// Asks a follower which `orders` can never run, together with other callers'.
+    pub async fn signed_lists(
         self: Arc<Self>,
         orders: Vec<CommandId>,
-        secrets: Vec<OrderSecret>,
         replicas: Vec<Key>,
         caller: Caller,
     ) -> Result<Vec<SignedRevocations>, Refusal> {
@@ -256,13 +243,12 @@ impl Upstream {
             return Err(Refusal::WrongLedger);
         }
         Refusal::unless_within("orders", orders.len(), REVOCATIONS_MAX)?;
-        Refusal::unless_within("secrets", secrets.len(), REVOCATIONS_MAX)?;
         Refusal::unless_within("replicas", replicas.len(), KEYS)?;
         to_its_end(async move {
             let count = orders.len().max(1) as u16;
-            let turns = self.revoked_orders.take_many(&caller, count, REVOCATION_WAIT_MAX).await;
+            let turns = self.listed_orders.take_many(&caller, count, LIST_WAIT_MAX).await;
             let _turns = turns.ok_or(Refusal::Overloaded)?;
-            let lists = self.revoker.revoke(&orders, &secrets, &replicas).await;
+            let lists = self.follower.signed_lists(&orders, &replicas).await;
             lists.map_err(client::Error::into_refusal)
         })
         .await

@@ -129,7 +129,7 @@ fn may_run(action: &Action, done: &Done, have_old_commands_expired: bool) -> boo
         }
         (Action::ApproveAgent { life, .. }, _) => life.is_none(),
         (Action::ApproveKeeper { terms, .. }, _) => terms.is_none(),
-        (Action::DeadMansSwitch { .. } | Action::Revoke { .. }, _) => true,
+        (Action::DeadMansSwitch { .. }, _) => true,
         _ => action.is_report() || action.operation().is_some(),
     }
 }

@@ -34,6 +34,15 @@ pub struct Commands {
     forgotten_below: u64,
     /// The first block that was seen. A receipt from before it cannot be checked.
     first_block: Option<u64>,
+    /// By signer and session: the highest number of its accepted cancels, and the stamp of the last.
+    cancels: Map<(Key, u64), (u64, Stamp)>,
+    cancels_pruned: Stamp,
+}
+
+/// A request id's session, and its number in that.
+fn session_of(request: RequestId) -> (u64, u64) {
+    let read = |bytes: &[u8]| bytes.iter().fold(0, |sum, it| sum << 8 | u64::from(*it));
+    (read(&request.0[..5]), read(&request.0[5..8]))
 }
 
 /// A command that a block accepted, and what it did.
@@ -59,6 +68,7 @@ impl Commands {
                 && self.is_decided_here(&signed.command, receipt, record, out)
                 && let Ok(done) = &receipt.outcome
             {
+                self.note_cancel(&signed.command, &record.block);
                 match &signed.command.action {
                     Action::Revoke { orders } => self.revoke(orders, &record.block),
                     _ => accepted.push((signed, done)),
@@ -68,6 +78,31 @@ impl Commands {
         out.count().commands += record.block.commands.len() as u64;
         self.forget(record.block.stamp, seen);
         accepted
+    }
+
+    fn note_cancel(&mut self, command: &Command, block: &Block) {
+        if block.version < Version::V6 || !command.action.takes_orders_back() {
+            return;
+        }
+        let (is_live, (session, number)) =
+            (|at: Stamp| block.stamp.since(at) <= DEADLINE_MAX, session_of(command.request));
+        if !is_live(self.cancels_pruned) {
+            self.cancels.retain(|_, (_, at)| is_live(*at));
+            self.cancels_pruned = block.stamp;
+        }
+        let (highest, at) = self.cancels.entry((command.signer, session)).or_default();
+        (*highest, *at) = (if is_live(*at) { number.max(*highest) } else { number }, block.stamp);
+    }
+
+    /// Whether it has orders, and a later cancel of its session, or any of the next, has just run.
+    fn is_overtaken(&self, command: &Command, now: Stamp) -> bool {
+        let (session, number) = session_of(command.request);
+        let highest = |session| {
+            let (highest, at) = self.cancels.get(&(command.signer, session))?;
+            (now.since(*at) <= DEADLINE_MAX).then_some(*highest)
+        };
+        command.action.has_orders()
+            && (highest(session) > Some(number) || highest((session + 1) % (1 << 40)).is_some())
     }
 
     fn revoke(&mut self, orders: &[Revocation], block: &Block) {
@@ -142,6 +177,14 @@ impl Commands {
             let may_run =
                 receipt.outcome.is_err() || !self.is_revoked(command, record.block.version);
             require!(out, may_run, RanLate, "request {request} of {signer} ran once revoked");
+            let may_run =
+                receipt.outcome.is_err() || !self.is_overtaken(command, record.block.stamp);
+            require!(
+                out,
+                may_run,
+                RanLate,
+                "request {request} of {signer} ran after a later cancel"
+            );
         } else {
             let out_of_sight =
                 Some(block) < self.first_block || block < record.number && late > Span(0);

@@ -9,7 +9,7 @@ use futures::TryFutureExt;
 use host::Clock;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use wire::{Action, Done, InstructionResult, Receipt, Refusal, SecretKey, Signed};
+use wire::{Action, Command, Done, InstructionResult, Receipt, Refusal, SecretKey, Signed};
 
 use crate::cue::{Word, Words};
 
@@ -61,8 +61,14 @@ impl Caller {
         key: &SecretKey,
         action: Action,
     ) -> client::Result<Receipt> {
-        let submitting = self.submit(ledger, ledger.sign(key, action).await?);
-        submitting.await
+        let (receipt, command) = ledger.call(key, action, |it| self.note_sent(it)).await?;
+        self.0.told.lock().push(command.acknowledged(&receipt));
+        Ok(receipt)
+    }
+
+    fn note_sent(&self, command: &Command) -> Unacknowledged {
+        let sent = Moment(self.0.clock.as_ref().map_or(0, |clock| clock.boot_micros()));
+        Unacknowledged::new(command, sent)
     }
 
     /// Its future is small, because it holds no copy of the command.
@@ -71,8 +77,7 @@ impl Caller {
         ledger: &Ledger,
         signed: Signed,
     ) -> impl Future<Output = client::Result<Receipt>> {
-        let sent = Moment(self.0.clock.as_ref().map_or(0, |clock| clock.boot_micros()));
-        let command = Unacknowledged::new(&signed.command, sent);
+        let command = self.note_sent(&signed.command);
         ledger.submit(signed).inspect_ok(|it| self.0.told.lock().push(command.acknowledged(it)))
     }
 

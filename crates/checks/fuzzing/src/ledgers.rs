@@ -27,8 +27,8 @@ pub(crate) enum Move {
     Ask(Query),
     /// Several commands in one block.
     Together(Vec<(u8, Action)>),
-    /// A command that arrives one block after its revocation. A fuzzer would never guess its digest.
-    Revoked(u8, Action),
+    /// A command that arrives one block after a later cancel of its session.
+    Overtaken(u8, Action),
 }
 
 /// Values back to back, as far as they decode.
@@ -63,21 +63,22 @@ fn play<R: Rules>(solo: &mut Solo<R>, step: Move) -> Vec<Receipt> {
         }
         Move::Act(by, action) => vec![(by, action)],
         Move::Together(actions) => actions,
-        Move::Revoked(by, action) => return revoke_and_send(solo, by, action),
+        Move::Overtaken(by, action) => return overtake(solo, by, action),
     };
     let commands = actions.into_iter().map(|(by, action)| sign(solo, by, action)).collect();
     solo.commit(vec![], commands).receipts
 }
 
-/// Checks that an order does not run once it is listed as revoked. Returns the revocation's receipt.
-fn revoke_and_send<R: Rules>(solo: &mut Solo<R>, by: u8, action: Action) -> Vec<Receipt> {
-    let signed = fixtures::revocable(solo.sign(signer(by), action), signer(by));
-    let (id, opens_risk) = (signed.command.id(), signed.command.action.opens_risk());
-    let receipts = play(solo, Move::Act(ISSUER, revocation(id)));
+/// Checks that an order does not run once it is listed. Returns the cancel's receipt.
+fn overtake<R: Rules>(solo: &mut Solo<R>, by: u8, action: Action) -> Vec<Receipt> {
+    let signed = solo.sign(signer(by), action);
+    let (id, has_orders) = (signed.command.id(), signed.command.action.has_orders());
+    let cancel = fixtures::counted(solo.sign(signer(by), cancel_all()), signer(by), 1);
+    let receipts = solo.commit(vec![], vec![cancel]).receipts;
     let listed = solo.ledger.query(&Query::Revoked { orders: vec![id] });
     let outcome = solo.submit(signed);
-    if opens_risk && listed == Ok(View::Revoked(vec![id])) {
-        assert!(outcome.is_err(), "a revoked order ran");
+    if has_orders && listed == Ok(View::Revoked(vec![id])) {
+        assert!(outcome.is_err(), "a listed order ran");
     }
     receipts
 }

@@ -35,7 +35,7 @@ pub(crate) fn venue_actions() -> Vec<Action> {
         prefer(Preference::MarginCall { level: Some(Rate::whole(100)) }),
         prefer(Preference::SeizeFirst { asset: Some(ASSET) }),
         Action::ApproveAgent { agent: other, life: Some(Span::hours(1)) },
-        revocation(unsent_order()),
+        Action::Revoke { orders: vec![fixtures::secret_of(&unsent_order())] },
     ];
     actions
         .extend(operations().map(|operation| Action::Operate { operation: Box::new(operation) }));

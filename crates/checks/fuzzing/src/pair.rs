@@ -56,11 +56,11 @@ impl Pair {
         PAIR.clone()
     }
 
-    /// The same, with what a ledger keeps only for seconds: a revocation and an unanswered move.
+    /// The same, with what a ledger keeps only for a while: a session and an unanswered move.
     pub(crate) fn waiting() -> Self {
         static PAIR: LazyLock<Pair> = LazyLock::new(|| {
             let mut pair = Pair::trading();
-            accept(&mut pair.venue, ISSUER, revocation(unsent_order()));
+            accept(&mut pair.venue, LONG, Action::barrier(None));
             accept(&mut pair.home, LONG, move_to_sub_account());
             pair
         });
@@ -124,8 +124,8 @@ pub(crate) fn unsent_order() -> CommandId {
     Pair::trading().venue.sign(signer(LONG), trade(Side::Buy, 1)).command.id()
 }
 
-pub(crate) fn revocation(order: CommandId) -> Action {
-    Action::Revoke { orders: vec![fixtures::secret_of(&order)] }
+pub(crate) fn cancel_all() -> Action {
+    Action::Trade { account: None, instructions: vec![Instruction::CancelAll { market: None }] }
 }
 
 pub(crate) fn report(dollars: u64) -> Action {

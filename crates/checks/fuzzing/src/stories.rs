@@ -10,14 +10,14 @@ const SLIPPAGE: Rate = Rate(50_000);
 
 pub(crate) fn stories() -> [Vec<Step>; 6] {
     let isolated = SubAccount::isolated(MARKET).key(&signer(LONG).public());
-    let revoked = vec![Step::Venue(Move::Revoked(SHORT, trade(Side::Sell, 1)))];
+    let overtaken = vec![Step::Venue(Move::Overtaken(SHORT, trade(Side::Sell, 1)))];
     [
         sub_account(*SUB_ACCOUNT),
         sub_account(isolated),
         exits(),
         protected_quotes(),
         two_markets(),
-        revoked,
+        overtaken,
     ]
 }
 

@@ -24,6 +24,7 @@ use crate::receipts::{Found, Receipts, Seen};
 use crate::revoked::{Overtaken, Revoked};
 use crate::rules::{Context, Peer, Rules, Uncounted, Work};
 use crate::sending::Sender;
+use crate::sessions::Sessions;
 use crate::versions::PeerVersions;
 
 /// The version of the state's encoding, which is its first two bytes.
@@ -65,8 +66,9 @@ pub struct Ledger<R> {
     revoked: Revoked,
     /// It is stored from version 5 on.
     overtaken: Overtaken,
-    /// It is stored from version 6 on.
+    /// These two are stored from version 6 on.
     pub(crate) closed: bool,
+    sessions: Sessions,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -91,6 +93,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             revoked,
             overtaken,
             closed,
+            sessions,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
@@ -104,7 +107,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             overtaken.serialize(writer)?;
         }
         if *version >= Version::V6 {
-            closed.serialize(writer)?;
+            (closed, sessions).serialize(writer)?;
         }
         Ok(())
     }
@@ -129,7 +132,10 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             true => Overtaken::deserialize_reader(reader)?,
             false => Overtaken::default(),
         };
-        let closed = version >= Version::V6 && bool::deserialize_reader(reader)?;
+        let (closed, sessions) = match version >= Version::V6 {
+            true => BorshDeserialize::deserialize_reader(reader)?,
+            false => Default::default(),
+        };
         let backlog = Backlog::default();
         Ok(Self {
             version,
@@ -151,6 +157,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             revoked,
             overtaken,
             closed,
+            sessions,
         })
     }
 }
@@ -205,6 +212,7 @@ impl<R: Rules> Ledger<R> {
             revoked: Revoked::default(),
             overtaken: Overtaken::default(),
             closed: false,
+            sessions: Sessions::default(),
         })
     }
 
@@ -236,15 +244,18 @@ impl<R: Rules> Ledger<R> {
     }
 
     pub(crate) fn tables(&mut self) -> Vec<Listed<'_>> {
+        // They come last, so that earlier versions' tables keep their numbers.
+        let sessions = (self.version >= Version::V6).then(|| self.sessions.listed());
         [self.receipts.listed(), self.backlog.listed()]
             .into_iter()
             .chain(self.rules.tables())
+            .chain(sessions.into_iter().flatten())
             .collect()
     }
 
     pub(crate) fn reindex(&mut self) -> io::Result<()> {
         thread::scope(|scope| {
-            let receipts = scope.spawn(|| self.receipts.reindex());
+            let receipts = scope.spawn(|| self.receipts.reindex().and(self.sessions.reindex()));
             self.rules.reindex().and(receipts.join().expect("indexing never panics"))
         })
     }
@@ -274,6 +285,7 @@ impl<R: Rules> Ledger<R> {
             revoked: Revoked::default(),
             overtaken: Overtaken::default(),
             closed: false,
+            sessions: Sessions::default(),
         })
     }
 
@@ -536,14 +548,14 @@ impl<R: Rules> Ledger<R> {
         }
     }
 
-    /// Whether an order that opens risk is known not to have run, and no later block can run it.
+    /// Whether a trade that places or amends is known not to have run, and no later block can run it.
     fn can_never_run(&self, order: &CommandId) -> bool {
         let is_barred = match order.deadline < self.last.stamp {
             true => {
                 self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline)
                     == Refusal::DeadlinePassed
             }
-            false => self.revoked.names(order, self.version),
+            false => self.sessions.bars_for_good(order),
         };
         is_barred && self.receipts.has_not_run(order)
     }
@@ -632,10 +644,19 @@ impl<R: Rules> Ledger<R> {
         self.revoked.advance(self.last.stamp);
         self.overtaken.advance(self.last.stamp);
         self.receipts.warm(block.commands.iter().flatten());
+        if self.has_sessions() {
+            self.sessions.warm(block.commands.iter().flatten().map(Verified::command));
+        }
         let attesters = self.attesters();
         let judge = |(place, command)| self.judge(command, place, &attesters, context);
         let verdicts = block.commands.iter().enumerate().map(judge);
-        verdicts.map(|verdict| verdict.unwrap_or_else(Verdict::Refused)).collect()
+        let verdicts = verdicts.map(|verdict| verdict.unwrap_or_else(Verdict::Refused)).collect();
+        self.sessions.finish(&self.last, block.commands.len());
+        verdicts
+    }
+
+    fn has_sessions(&self) -> bool {
+        self.gate.ledger == LedgerId::VENUE && self.version.has(Change::SessionsBarOrders)
     }
 
     fn judge(
@@ -662,12 +683,18 @@ impl<R: Rules> Ledger<R> {
             self.gate.check_new_operators(command.signed())?;
         }
         self.receipts.reserve(request, command, place, &self.last);
-        if self.revoked.bars(command, self.version) || self.overtaken.bars(command) {
+        if self.has_sessions() && self.sessions.bars(command.command(), self.last.stamp)
+            || self.revoked.bars(command, self.version)
+            || self.overtaken.bars(command)
+        {
             return Ok(Verdict::Operated(Err(Refusal::Overloaded)));
         }
         let (signed, command) = (command.signed(), command.command());
         if let Err(refusal) = self.require_runs_now(&command.action) {
             return Ok(Verdict::Operated(Err(refusal)));
+        }
+        if self.has_sessions() {
+            self.sessions.note(command, self.last.stamp);
         }
         if let Action::Revoke { orders } = &command.action {
             context.work.commands += command.action.steps() as u32;
@@ -702,6 +729,9 @@ impl<R: Rules> Ledger<R> {
     fn revoke(&mut self, signer: Key, orders: &[Revocation]) -> Outcome {
         if self.gate.ledger != LedgerId::VENUE {
             return Err(Refusal::WrongLedger);
+        }
+        if self.has_sessions() {
+            return Err(Refusal::no_revoking());
         }
         let is_replica = self.replicas.iter().any(|it| it.identity == signer)
             || self.overtaken.was_just_replaced(signer);
@@ -767,7 +797,7 @@ impl<R: Rules> Ledger<R> {
             Arc::make_mut(&mut self.changes.unseated)
                 .extend((leaving != with.identity).then_some(leaving));
         }
-        if self.version >= Version::V5 {
+        if self.version == Version::V5 {
             self.overtaken.note_replacement(leaving, self.last.stamp);
         }
         self.replicas = replicas;

@@ -1,12 +1,11 @@
-//! The orders that may no longer run, although their deadlines have not passed.
+//! The orders that versions 4 and 5 revoked one by one, so that their logs replay as they ran.
 //!
-//! Each is kept only until its deadline, which is seconds away, so they are no table: nearly all of
-//! its rows would change between two cuts.
+//! Version 6 adds none, and still bars those that are left until their deadlines.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
-    Change, Command, CommandId, DEADLINE_MAX, Key, REVOCATION_LIFE_MAX, REVOCATION_LIFE_SHORT,
-    Refusal, Revocation, ShedOrder, Span, Stamp, Verified, Version,
+    Change, ClientOrderId, Command, CommandId, DEADLINE_MAX, GroupId, Hash, Instruction, Key,
+    MarketId, OrderName, Refusal, Revocation, ShedOrder, Span, Stamp, Verified, Version, encode,
 };
 
 use crate::stored::{read_map, write_map};
@@ -15,20 +14,13 @@ use crate::stored::{read_map, write_map};
 const REVOKED_MAX: usize = 1 << 20;
 /// Past this many, version 4 takes only short lives.
 const REVOKED_FOR_LONG_MAX: usize = REVOKED_MAX / 8;
-/// A shorter life costs as much as this, since a caller could aim ever shorter ones at one deadline.
-const LIFE_CHARGED_MIN: Span = Span(REVOCATION_LIFE_MAX.0 / 4);
-/// The room from version 5. At [`revocation_cost`], even that caller fills only 1 + ln 4 times `REVOKED_MAX`.
+/// The furthest ahead that a revoked order's deadline may be, and the same for a short life.
+const REVOCATION_LIFE_MAX: Span = Span::seconds(12);
+const REVOCATION_LIFE_SHORT: Span = Span::seconds(4);
+/// The room in version 5.
 const PACED_MAX: usize = REVOKED_MAX * 5 / 2;
 /// How many more a block may forget than it adds, so that none pauses for long.
 const FORGET_PER_BLOCK: usize = 1_024;
-
-/// How long a leader waits, after it takes a revocation of `orders`, before it takes another. They
-/// then expire as fast as they come, so nobody can fill their room.
-pub fn revocation_cost(orders: &[Revocation], now: Stamp) -> Span {
-    let life =
-        |it: &Revocation| it.deadline.since(now).clamp(LIFE_CHARGED_MIN, REVOCATION_LIFE_MAX);
-    Span(orders.iter().map(|it| life(it).0).sum::<u64>().div_ceil(REVOKED_MAX as u64))
-}
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Revoked(
@@ -73,7 +65,7 @@ impl Revoked {
     }
 
     /// One that version 4 revoked by its digest stays so.
-    pub fn names(&self, order: &CommandId, version: Version) -> bool {
+    fn names(&self, order: &CommandId, version: Version) -> bool {
         self.contains(Revocation::of(order.deadline, order.digest))
             || version >= Version::V5
                 && self.contains(Revocation::by_request(order.deadline, order.request))
@@ -133,9 +125,51 @@ impl Overtaken {
         let (command, Revoked(kept)) = (command.command(), &self.orders);
         // Naming an order takes hashes, and a new one's deadline is nearly always past all of these.
         kept.get_max().is_some_and(|(last, ())| command.deadline <= last.deadline)
-            && ShedOrder::of(command)
-                .is_some_and(|it| kept.contains_key(&it.revocation(command.signer)))
+            && command.action.has_orders()
+            && kept.contains_key(&name_of_shed(command))
     }
+}
+
+/// Some of an account's orders.
+#[derive(BorshSerialize)]
+enum Scope {
+    All,
+    Market(MarketId),
+    Group(GroupId),
+    ClientId(ClientOrderId),
+}
+
+fn scopes_of(instruction: &Instruction) -> [Option<Scope>; 3] {
+    let (order, group) = match instruction {
+        Instruction::Place { order } => (order, None),
+        Instruction::PlaceWith { order, options } => (order, options.group),
+        _ => return Default::default(),
+    };
+    [
+        Some(Scope::Market(order.market)),
+        order.client_id.map(Scope::ClientId),
+        group.map(Scope::Group),
+    ]
+}
+
+/// How a leader named an order that a cancel had overtaken. A close's name covers what a cancel may call it.
+fn name_of_shed(command: &Command) -> Revocation {
+    let Command { signer, request, deadline, ref action, .. } = *command;
+    let mut names = vec![];
+    if !action.opens_risk() {
+        let name = |scope: Scope| {
+            let hash = Hash::of(&[&action.account(&signer).0, &encode(&scope)]);
+            OrderName(*hash.0.first_chunk().expect("a hash is longer"))
+        };
+        let scopes = action.instructions().iter().flat_map(scopes_of).flatten();
+        names.extend(scopes.chain([Scope::All]).map(name));
+        names.sort_unstable();
+        names.dedup();
+    }
+    Revocation::of(
+        deadline,
+        Hash::of(&[&signer.0, &encode(&ShedOrder { request, deadline, names })]),
+    )
 }
 
 #[test]
@@ -160,13 +194,4 @@ fn a_full_list_takes_no_more_until_some_have_expired() {
     assert_eq!(revoked.add(&more, Stamp(1), Version::V4), Err(Refusal::Overloaded));
     assert!(revoked.contains(at(1)) && !revoked.contains(more[0]));
     assert_eq!(revoked.add(&more, Stamp(2), Version::V4), Ok(()));
-}
-
-#[test]
-fn paced_revocations_that_all_have_one_deadline_leave_room() {
-    let deadline = Stamp(0).after(REVOCATION_LIFE_MAX);
-    let orders = [Revocation::of(deadline, wire::Hash([0; 32])); wire::REVOCATIONS_MAX];
-    let next = |now: &Stamp| Some(now.after(revocation_cost(&orders, *now)));
-    let taken = std::iter::successors(Some(Stamp(0)), next).take_while(|now| *now <= deadline);
-    assert!(taken.count() * orders.len() + 100_000 < PACED_MAX);
 }

@@ -42,6 +42,8 @@ changes! {
         StopsProtectPositions,
         /// A fired order gets past any number of its own and its relatives' orders.
         LegsPassRelatives,
+        /// A cancel bars the earlier orders of its session, and nothing is revoked.
+        SessionsBarOrders,
     }
 
     V5 {

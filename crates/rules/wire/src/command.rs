@@ -106,8 +106,7 @@ pub enum Action {
     /// At the venue, from version 4: make a choice about the account. An agent names the `account` it
     /// acts for, and may choose only initial margins.
     Prefer { account: Option<Key>, preference: Preference },
-    /// At the venue from version 4, signed by anyone: refuse these commands from now on, if they open
-    /// risk and have not run. From version 5 that takes their secrets.
+    /// Only in logs of versions 4 and 5, where it barred these orders. Leaders refuse it.
     Revoke { orders: Vec<Revocation> },
 }
 
@@ -238,7 +237,7 @@ impl Action {
     }
 
     /// Whether it places or changes an order that may add to a position. It is worth little once late.
-    /// Only such a command can be revoked, so a change here changes the rules.
+    /// Only such a command could be revoked, so a change here changes how old logs replay.
     pub fn opens_risk(&self) -> bool {
         matches!(self, Action::Trade { .. }) && !self.reduces_risk()
     }
@@ -249,7 +248,7 @@ impl Action {
         instructions.iter().any(|it| it.new_order().is_some()) || self.opens_risk()
     }
 
-    /// Whether it cancels or changes orders, so that none of its signer's earlier ones may run after it.
+    /// Whether it cancels or changes orders, and so raises its [`Session`]'s number.
     pub fn takes_orders_back(&self) -> bool {
         use Instruction::{Amend, Cancel, CancelAll, CancelGroup, Modify};
         let Action::Trade { instructions, .. } = self else { return false };

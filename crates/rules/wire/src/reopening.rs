@@ -43,7 +43,6 @@ impl Action {
                 Always
             }
             Self::DeadMansSwitch { .. }
-            | Self::Revoke { .. }
             | Self::ApproveAgent { life: None, .. }
             | Self::ApproveKeeper { terms: None, .. } => Always,
 

@@ -142,11 +142,9 @@ pub enum Request {
     Revoked { orders: Vec<CommandId> } = 26,
     /// To a replica, even one that has no state. Answered by `Supported`.
     Supported,
-    /// To the leader of the venue. It gets no answer. These orders were shed, and must not run once the
-    /// `signer`'s next cancel on this connection has.
+    /// Only the previous release sends this. It is ignored, and gets no answer.
     Shed { signer: Key, orders: Vec<ShedOrder> },
-    /// To a gateway, at the venue. It revokes these orders by their secrets, and answers as `Revoked` is
-    /// answered. One of these `replicas` signs, if any still serves.
+    /// `Revoked`, to a gateway. One of these `replicas` signs, if any still serves. `secrets` is ignored.
     RevokeOwn { orders: Vec<CommandId>, secrets: Vec<OrderSecret>, replicas: Vec<Key> },
     /// `Submit`, answered by `SignedReceipt`. A gateway may answer a resend with a plain `Receipt`.
     SubmitForSignature { signed: Signed, encoding: Encoding },

@@ -4,7 +4,7 @@
 //!
 //! - A leader's commands wait in a [`queue`]. Once it is crowded, [`senders`] take turns.
 //! - [`classes`] shares a block between kinds of work.
-//! - [`shedding`] and [`backlog`] bound an order's wait.
+//! - [`shedding`] and [`backlog`] bound an order's wait, and [`windows`] sheds the busiest senders' orders sooner.
 //! - [`share`] and [`turns`] divide a server's space and its workers between connections.
 
 pub mod backlog;
@@ -18,5 +18,6 @@ pub mod shedding;
 pub mod turns;
 pub mod voids;
 mod weights;
+pub mod windows;
 
 pub use weights::{Trader, Turn};

@@ -201,7 +201,7 @@ mod tests {
             bytes: 10,
             steps: 100,
             waits_since,
-            follows_shed: false,
+            is_barrier: false,
         }
     }
 

@@ -55,6 +55,11 @@ impl Shedding {
         }
     }
 
+    /// Whether orders are being refused.
+    pub fn is_on(&self) -> bool {
+        self.refusals.is_some()
+    }
+
     /// How long an order may wait for its check.
     pub fn wait_max(&self) -> u64 {
         if self.is_lasting { WAIT_MAX.min(OVERLOAD_WAIT_MAX << self.doublings) } else { WAIT_MAX }

@@ -10,8 +10,8 @@ use crate::senders::Kind;
 
 /// What a void step costs in turns. A flood of them gets a quarter of the steps that orders get.
 pub const VOID_COST: u64 = 4 * Kind::Order.cost();
-/// The same if the account's orders were shed, which is no fault of its own. It is what they would have
-/// cost, so that getting orders shed buys no more turns than sending them.
+/// The same for an account while orders are being shed, since it may be cancelling those. It is what they
+/// would have cost, so that getting orders shed buys no more turns than sending them.
 pub const SHED_COST: u64 = Kind::Order.cost();
 /// About this many steps of cancels are remembered: a few of the largest batches.
 const MEMORY_STEPS: f64 = 512.0;

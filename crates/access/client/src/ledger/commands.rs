@@ -16,14 +16,24 @@ use crate::unsent::OtherCopies;
 use crate::{Error, Result};
 
 /// Who has a command's signed bytes.
-#[derive(Clone, Copy, PartialEq)]
-enum Holder {
+#[derive(Clone, Copy)]
+enum Holder<'a> {
     /// The caller, who may send them again.
     Caller,
-    /// Only the call that sends them.
-    ThisCall,
+    /// Only the call that sends them. It has their key, if it has counted them in its session.
+    ThisCall(Option<&'a SecretKey>),
     /// Someone else, who is told of no resend and so counts on the order of their commands.
     Stranger,
+}
+
+impl<'a> Holder<'a> {
+    fn key(self) -> Option<&'a SecretKey> {
+        if let Self::ThisCall(key) = self { key } else { None }
+    }
+
+    fn is_stranger(self) -> bool {
+        matches!(self, Self::Stranger)
+    }
 }
 
 /// Why a command has no receipt.
@@ -99,13 +109,7 @@ impl Ledger {
         action: Action,
     ) -> Result<Done> {
         let run = async |action, call| {
-            let signed = self.sign_as_of(called, call, key, action).await?;
-            if self.uses_gateway() && !self.has_time(&signed.command) {
-                self.0.unsent.forget(&signed.command);
-                self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
-                return Err(Refusal::DeadlinePassed.into());
-            }
-            Ok(self.settle(signed.into(), Holder::ThisCall).await?.outcome?)
+            Ok(self.call_as_of(called, call, key, action, |_| ()).await?.0.outcome?)
         };
         let is_cured_by_signing = |refusal: &Refusal| match refusal {
             Refusal::PricesStale => matches!(action, Action::Report { .. }),
@@ -120,6 +124,35 @@ impl Ledger {
             }
             result => result,
         }
+    }
+
+    /// Signs and submits `action` once, in this handle's session as [`execute`](Self::execute) does. The
+    /// receipt comes with what `note` made of the command, just before it was sent.
+    pub async fn call<T>(
+        &self,
+        key: &SecretKey,
+        action: Action,
+        note: impl FnOnce(&Command) -> T,
+    ) -> Result<(Receipt, T)> {
+        self.call_as_of(Called::now(self.host()), self.count_call(&action), key, action, note).await
+    }
+
+    async fn call_as_of<T>(
+        &self,
+        called: Called,
+        call: Option<u64>,
+        key: &SecretKey,
+        action: Action,
+        note: impl FnOnce(&Command) -> T,
+    ) -> Result<(Receipt, T)> {
+        let signed = Box::new(self.sign_as_of(called, call, key, action).await?);
+        if self.uses_gateway() && !self.has_time(&signed.command) {
+            self.0.unsent.forget(&signed.command);
+            self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
+            return Err(Refusal::DeadlinePassed.into());
+        }
+        let noted = note(&signed.command);
+        Ok((self.settle(signed, Holder::ThisCall(call.and(Some(key)))).await?, noted))
     }
 
     /// Passes on someone else's command, in order with their others. Whenever it may have run, any
@@ -160,12 +193,6 @@ impl Ledger {
         }
     }
 
-    /// Notes someone else's order that was shed and not [passed on](Self::forward_command). The venue
-    /// will bar it when it runs that `signer`'s next cancel of it.
-    pub fn note_shed(&self, signer: &Key, order: ShedOrder) {
-        self.0.outbox.note_shed(signer, order);
-    }
-
     /// A command that is too new runs if its ledger activates a version in time. So its sender is
     /// told to resend it, until the ledger says that it has expired.
     async fn answer_too_new(
@@ -186,17 +213,18 @@ impl Ledger {
     }
 
     /// The command is boxed because an `async fn` keeps room for every copy of its arguments.
-    async fn settle(&self, signed: Box<Signed>, holder: Holder) -> Result<Receipt> {
+    async fn settle(&self, signed: Box<Signed>, holder: Holder<'_>) -> Result<Receipt> {
         let unsent = &self.0.unsent;
         unsent.begin(&signed.command);
         let signers = self.0.signers.as_ref().inspect(|it| self.prepare_signers(it));
         let (request, signed) = encode_submission(signed, signers.map(|_| Encoding::Borsh));
         let mut answer = self.send(&signed.command, request, holder).await;
         if let Some(signers) = signers {
-            answer = Box::pin(self.check_answer(signers, &signed, answer)).await;
+            answer = Box::pin(self.check_answer(signers, &signed, holder, answer)).await;
         } else if let Err(Failure { refusal: Some(refusal), in_doubt }) = &mut answer {
             // The caller still has the bytes.
-            *in_doubt |= holder == Holder::Caller && is_too_new(&signed.command.action, refusal);
+            *in_doubt |=
+                matches!(holder, Holder::Caller) && is_too_new(&signed.command.action, refusal);
         }
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
@@ -226,7 +254,7 @@ impl Ledger {
             Err(Failure { refusal, in_doubt: true }) => self.error(refusal).to_string(),
             Err(Failure { refusal, in_doubt: false }) => {
                 let others = match holder {
-                    Holder::ThisCall => unsent.forget(&signed.command),
+                    Holder::ThisCall(_) => unsent.forget(&signed.command),
                     _ => unsent.left_nothing(&signed.command),
                 };
                 let is_final = self.is_final(refusal.as_ref(), holder, others);
@@ -246,6 +274,7 @@ impl Ledger {
         &self,
         signers: &Signers,
         signed: &Signed,
+        holder: Holder<'_>,
         answer: Result<Response, Failure>,
     ) -> Result<Response, Failure> {
         let said = match answer {
@@ -266,17 +295,23 @@ impl Ledger {
             Err(Failure { refusal: Some(it), in_doubt: false }) if !is_inadmissible(signed) => it,
             Err(_) => return answer,
         };
-        self.confirm(signed, said).await
+        self.confirm(signed, holder, said).await
     }
 
     /// The answer that a replica gives in place of a gateway's `refusal`.
-    async fn confirm(&self, signed: &Signed, refusal: Refusal) -> Result<Response, Failure> {
+    async fn confirm(
+        &self,
+        signed: &Signed,
+        holder: Holder<'_>,
+        refusal: Refusal,
+    ) -> Result<Response, Failure> {
         // A caller that resends its own exits must hear of their shedding at once.
         let (action, options) = (&signed.command.action, &self.0.options);
         let is_given_up = action.opens_risk()
             || (options.resend_when_overloaded && matches!(action, Action::Trade { .. }));
         if (refusal == Refusal::Overloaded && is_given_up) || is_too_new(action, &refusal) {
-            return self.outwait_copies(&signed.command, refusal).await;
+            let key = holder.key().filter(|_| refusal == Refusal::Overloaded);
+            return self.outwait_copies(&signed.command, key, refusal).await;
         }
         // No replica can vouch for these: the gateway still has the bytes, and their time is not up.
         if matches!(refusal, Refusal::Overloaded | Refusal::DeadlineTooFar { .. }) {
@@ -292,7 +327,7 @@ impl Ledger {
                 return match answer {
                     Err(Failure { refusal: Some(it), .. }) if is_too_new(action, &it) => {
                         drop(turn);
-                        self.outwait_copies(&signed.command, it).await
+                        self.outwait_copies(&signed.command, None, it).await
                     }
                     answer => answer,
                 };
@@ -306,9 +341,10 @@ impl Ledger {
     async fn outwait_copies(
         &self,
         command: &Command,
+        key: Option<&SecretKey>,
         refusal: Refusal,
     ) -> Result<Response, Failure> {
-        match self.fate_of_shed(command).await {
+        match self.fate_of_shed(command, key).await {
             Some(Fate::NeverRuns) => Err(Failure { refusal: Some(refusal), in_doubt: false }),
             Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),
             None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
@@ -328,11 +364,11 @@ impl Ledger {
     }
 
     /// Whether a command will never run, given that one call's copies entered no log.
-    fn is_final(&self, refusal: Option<&Refusal>, holder: Holder, others: OtherCopies) -> bool {
+    fn is_final(&self, refusal: Option<&Refusal>, holder: Holder<'_>, others: OtherCopies) -> bool {
         match refusal {
             // These same bytes come within range as time passes, and a gateway may have kept them.
             Some(Refusal::DeadlineTooFar { .. }) => {
-                holder == Holder::ThisCall && !self.uses_gateway()
+                matches!(holder, Holder::ThisCall(_)) && !self.uses_gateway()
             }
             // The remedy is more signatures on the same command, which still runs only once.
             Some(Refusal::QuorumShort { .. }) => others != OtherCopies::MayHaveRun,
@@ -348,7 +384,7 @@ impl Ledger {
         &self,
         command: &Command,
         request: Vec<u8>,
-        holder: Holder,
+        holder: Holder<'_>,
     ) -> Result<Response, Failure> {
         if let Some(now) = self.redialer().clock().now() {
             self.0.outbox.drop_expired(now);
@@ -356,7 +392,7 @@ impl Ledger {
         let (mut place, mut refusal) =
             (self.0.outbox.join(command, request.into(), !self.uses_gateway()), None);
         // A stranger resends its own commands in order, and could fill the memory by hanging up.
-        if holder != Holder::Stranger || self.uses_gateway() {
+        if !holder.is_stranger() || self.uses_gateway() {
             place.stay_until(command.deadline);
         }
         let sending = self.keep_sending(command, &place, holder, &mut refusal);
@@ -372,7 +408,7 @@ impl Ledger {
         &self,
         command: &Command,
         place: &Place<'_>,
-        holder: Holder,
+        holder: Holder<'_>,
         last: &mut Option<Refusal>,
     ) -> Option<Response> {
         let insists = self.0.options.resend_when_overloaded && !command.action.opens_risk();
@@ -381,8 +417,7 @@ impl Ledger {
             let connection = self.connection().await;
             // A shed command has lost its place, so another copy would run behind later commands.
             if is_shed
-                && (place.is_followed_by_cancel()
-                    || holder == Holder::Stranger && place.is_followed())
+                && (place.is_followed_by_cancel() || holder.is_stranger() && place.is_followed())
             {
                 return None;
             }
@@ -407,13 +442,10 @@ impl Ledger {
             }
             place.refused();
             is_shed = *refusal == Refusal::Overloaded;
-            if is_shed {
-                place.note_shed();
-            }
             if !is_shed || !(insists || place.may_have_run()) {
                 return None;
             }
-            match Box::pin(self.await_earlier_copies(command)).await {
+            match Box::pin(self.await_earlier_copies(command, holder.key())).await {
                 Some(Fate::NeverRuns) => {
                     place.settled();
                     return None;

@@ -2,11 +2,11 @@
 
 mod commands;
 mod leaving;
+mod lists;
 mod numbers;
 mod outcomes;
 mod reports;
-mod requests;
-mod revocations;
+mod sessions;
 mod signed;
 mod signers;
 mod time;
@@ -61,8 +61,8 @@ struct Inner {
     outbox: Outbox,
     /// Turns at asking what became of a command.
     inquiries: tokio::sync::Semaphore,
-    revocations: revocations::Batches,
-    requests: Arc<requests::Requests>,
+    lists: lists::Batches,
+    sessions: sessions::Sessions,
     unsent: Arc<Unsent>,
 }
 
@@ -93,8 +93,8 @@ impl Ledger {
             last_seen: Default::default(),
             outbox: Outbox::default(),
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
-            revocations: Default::default(),
-            requests: Arc::default(),
+            lists: Default::default(),
+            sessions: Default::default(),
             unsent: Arc::default(),
         }))
     }
@@ -125,8 +125,8 @@ impl Ledger {
             last_seen: Default::default(),
             outbox: Outbox::default(),
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
-            revocations: Default::default(),
-            requests: self.0.requests.clone(),
+            lists: Default::default(),
+            sessions: Default::default(),
             unsent: self.0.unsent.clone(),
         }))
     }
@@ -206,7 +206,8 @@ impl Ledger {
     fn draft(&self, call: Option<u64>, signer: Key, action: Action, now: Stamp) -> Command {
         let Dialer { deployment, ledger, .. } = self.redialer().dialer();
         let deadline = now.after(self.life_of(&action));
-        let request = self.new_request(call, &action, deadline);
+        let random = RequestId(self.host().random.bytes());
+        let request = call.map_or(random, |count| random.with_count(count));
         Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
     }
 

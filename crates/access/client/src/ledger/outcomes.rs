@@ -51,17 +51,26 @@ impl Ledger {
         signed.verified_receipt(&(command.deployment, self.id(), id), &replicas)
     }
 
-    /// What became of an order that was shed, although a copy of it may be elsewhere. It is revoked
-    /// if it opens risk. Failing that, it can no longer run once its deadline has passed.
-    pub(super) async fn fate_of_shed(&self, order: &Command) -> Option<Fate> {
-        if self.is_revoked(order).await {
+    /// What became of a command that was shed, although a copy of it may be elsewhere. With its `key`,
+    /// an order is barred. Failing that, it can no longer run once its deadline has passed.
+    pub(super) async fn fate_of_shed(
+        &self,
+        order: &Command,
+        key: Option<&SecretKey>,
+    ) -> Option<Fate> {
+        let may_be_listed = self.may_be_listed(order).await;
+        if let Some(key) = key.filter(|_| may_be_listed) {
+            self.bar(order, key).await;
+        }
+        let is_listed = async || may_be_listed && self.is_listed(order).await;
+        if is_listed().await {
             return Some(Fate::NeverRuns);
         }
         let left = order.deadline.since(self.now().await.ok()?).into();
         sleep(self.patience().min(left)).await;
         let asking = async {
             let mut backoff = Backoff::default();
-            while !self.is_revoked(order).await {
+            while !is_listed().await {
                 let turn = self.0.inquiries.try_acquire();
                 match if turn.is_ok() { self.signed_receipt(order).await } else { None } {
                     Some(Receipt { outcome: Err(Refusal::DeadlinePassed), .. }) => break,
@@ -78,11 +87,15 @@ impl Ledger {
     /// The same for a shed order that an earlier leader may have logged, if its deadline is near. A
     /// change of leader in overload leaves thousands of these, whose resends would swamp the new one.
     /// A gateway does this for its clients.
-    pub(super) async fn await_earlier_copies(&self, command: &Command) -> Option<Fate> {
+    pub(super) async fn await_earlier_copies(
+        &self,
+        command: &Command,
+        key: Option<&SecretKey>,
+    ) -> Option<Fate> {
         let left = command.deadline.since(self.redialer().clock().now()?);
         let is_near = left <= self.0.options.order_deadline;
         (command.action.opens_risk() && is_near && !self.uses_gateway()).then_some(())?;
-        self.fate_of_shed(command).await
+        self.fate_of_shed(command, key).await
     }
 
     /// What became of a command, signed by one of `replicas` if any of them still serves. The

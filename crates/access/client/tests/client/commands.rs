@@ -2,7 +2,6 @@
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use tidewater_client::overtaking::Cancel;
 use tidewater_client::{Client, Error, Ledger, Options};
 use tokio::time::{Instant, sleep};
 use wire::*;
@@ -437,9 +436,9 @@ async fn an_order_that_a_new_leader_sheds_is_asked_about_after_its_deadline_and_
             replicas.kill(0);
             replicas.elect(1);
         });
-        // Its revocation is shed too.
+        // Its barrier is shed too.
         let mut sent = replicas.script().copies.clone();
-        assert!(matches!(sent[copies].command.action, Action::Revoke { .. }));
+        assert!(sent[copies].command.action.is_barrier());
         sent.retain(|it| it.command.action.opens_risk());
         assert_eq!((done, sent.len()), (outcome, copies));
     }
@@ -559,7 +558,7 @@ async fn a_busy_trader_never_waits_for_names_and_still_learns_within_a_second_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cancel_bars_the_orders_called_before_it_and_one_signed_in_advance_bars_all() {
+async fn a_handle_counts_its_trades_but_not_those_signed_in_advance_or_by_another_handle() {
     let replicas = Scripted::start().await;
     let (venue, key) = (replicas.connect(Options::default()), trader());
     let trade = |it| Action::Trade { account: None, instructions: vec![it] };
@@ -569,8 +568,9 @@ async fn a_cancel_bars_the_orders_called_before_it_and_one_signed_in_advance_bar
     let cancel = trade(Instruction::CancelAll { market: None });
     let in_advance = venue.sign(&key, cancel.clone()).await.unwrap();
     join_all([order.clone(), cancel, order].map(|it| venue.execute(&key, it))).await;
-    let [before, cancel, after] = replicas.script().copies.clone().try_into().unwrap();
-    let orders = [before, after].map(|it| ShedOrder::of(&it.command).unwrap());
-    let barred_by = |it: Signed| orders.each_ref().map(|order| Cancel::of(&it.command).bars(order));
-    assert_eq!([cancel, in_advance].map(barred_by), [[true, false], [true, true]]);
+    venue.separate().execute(&key, bid(false)).await.unwrap();
+    let sent = [replicas.script().copies.clone(), vec![in_advance]].concat();
+    let counts = Vec::from_iter(sent.iter().map(|it| it.command.request.count()));
+    assert_eq!(counts[1..3], [counts[0] + 1, counts[0] + 2]);
+    assert!(counts[3..].iter().all(|it| it.abs_diff(counts[0]) > 1 << 25));
 }

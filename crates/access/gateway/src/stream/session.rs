@@ -245,9 +245,9 @@ impl Session {
             Request::RevokeOwn { .. } if self.revocations == CONNECTION_QUERIES_MAX => {
                 return Err(Refusal::Overloaded);
             }
-            Request::RevokeOwn { orders, secrets, replicas } => {
+            Request::RevokeOwn { orders, replicas, .. } => {
                 self.revocations += 1;
-                let answer = upstream.revoke(orders, secrets, replicas, self.permit.caller.clone());
+                let answer = upstream.signed_lists(orders, replicas, self.permit.caller.clone());
                 self.calls.push(answer.map(move |it| Answered::Revoked(id, it)).boxed());
             }
             Request::Evidence(asked) => {

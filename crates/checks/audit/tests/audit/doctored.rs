@@ -121,17 +121,36 @@ fn an_expired_command_need_be_in_no_block_but_must_have_expired_without_running(
 #[test]
 fn an_order_that_ran_after_it_was_revoked() {
     run_after_revoking(Version::V4, |id| Revocation::of(id.deadline, id.digest));
-    run_after_revoking(Version::CURRENT, fixtures::secret_of);
+    run_after_revoking(Version::V5, fixtures::secret_of);
+}
+
+#[test]
+fn an_order_that_ran_after_a_later_cancel_of_its_session_or_any_of_the_next() {
+    for count in [1, 1 << 24] {
+        let (mut world, owner) =
+            (crate::wrong_venues::long_and_short(Version::CURRENT, |_| {}), trader("short"));
+        let order = world.sign(VENUE, &owner, bid());
+        let cancel = world.sign(VENUE, &owner, Action::barrier(None));
+        world.submit(vec![fixtures::counted(cancel, &owner, count)]).unwrap();
+        run_although_barred(world, order);
+    }
+}
+
+fn bid() -> Action {
+    let kind = OrderKind::Limit { price: Price::whole(100) };
+    let order = NewOrder::new(MARKET, Side::Buy, Size::whole(1), kind);
+    Action::Trade { account: None, instructions: vec![Instruction::Place { order }] }
 }
 
 fn run_after_revoking(version: Version, name: fn(&CommandId) -> Revocation) {
     let (mut world, owner) = (World::found_with(version, |_| {}), trader("owner"));
-    let kind = OrderKind::Limit { price: Price::whole(100) };
-    let order = NewOrder::new(MARKET, Side::Buy, Size::whole(1), kind);
-    let trade = Action::Trade { account: None, instructions: vec![Instruction::Place { order }] };
-    let order = fixtures::revocable(world.sign(VENUE, &owner, trade), &owner);
+    let order = fixtures::revocable(world.sign(VENUE, &owner, bid()), &owner);
     let orders = vec![name(&order.command.id())];
     world.run(VENUE, &trader("gateway"), Action::Revoke { orders }).unwrap();
+    run_although_barred(world, order);
+}
+
+fn run_although_barred(mut world: World, order: Signed) {
     assert_eq!(world.submit(vec![order]), Err(Refusal::Overloaded));
     assert!(world.tape.audit().violations.is_empty());
 

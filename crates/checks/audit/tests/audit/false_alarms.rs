@@ -329,7 +329,7 @@ fn a_market_that_misses_a_settlement_pays_for_a_longer_interval_when_its_price_i
 }
 
 #[test]
-fn an_order_from_before_the_audit_began_is_revoked_too_late_and_sent_again() {
+fn an_order_from_before_the_audit_began_is_barred_too_late_and_sent_again() {
     let (mut world, owner) = (long_and_short(World::found(Span::hours(1))), trader("short"));
     let kind = OrderKind::Limit { price: Price::whole(101) };
     let order = NewOrder::new(MARKET, Side::Sell, Size::whole(1), kind);
@@ -338,8 +338,8 @@ fn an_order_from_before_the_audit_began_is_revoked_too_late_and_sent_again() {
     let done = world.submit(vec![order.clone()]).unwrap();
     let state = world.export(VENUE);
 
-    let orders = vec![Revocation::of(order.command.deadline, order.command.id().digest)];
-    world.run(VENUE, &trader("stranger"), Action::Revoke { orders }).unwrap();
+    let cancel = world.sign(VENUE, &owner, Action::barrier(None));
+    world.submit(vec![fixtures::counted(cancel, &owner, 1)]).unwrap();
     assert_eq!(world.submit(vec![order]), Ok(done));
     assert_eq!(world.tape.audit_from(&state).violations, []);
 }

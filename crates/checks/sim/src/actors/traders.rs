@@ -111,7 +111,7 @@ impl Trader {
                 (LedgerId::VENUE, Action::Trade { account: None, instructions: self.bracket() })
             }
             (62, _) => return self.burst().await,
-            (63..67, _) => return self.trade_and_revoke().await,
+            (63..67, _) => return self.trade_and_bar().await,
             (91..97, _) => {
                 let instructions = vec![self.instruction(), self.instruction()];
                 return self.family.do_something(&self.user, self.life(), instructions).await;
@@ -193,7 +193,7 @@ impl Trader {
     }
 
     /// As a gateway might, which sends an order that it said was shed.
-    async fn trade_and_revoke(&self) {
+    async fn trade_and_bar(&self) {
         let trade = Action::Trade { account: None, instructions: vec![self.instruction()] };
         let Ok(signed) = self.user.ledger(LedgerId::VENUE).sign(&self.key, trade).await else {
             return;
@@ -202,11 +202,11 @@ impl Trader {
             dawdle(&self.user.random, *self.user.random.pick(&[20, 2_000])).await;
             self.user.submit(signed.clone()).await
         };
-        let revoking = async {
+        let barring = async {
             dawdle(&self.user.random, 20).await;
-            self.user.revoke(&signed.command).await
+            self.user.bar(&signed.command, &self.key).await
         };
-        futures::future::join(sending, revoking).await;
+        futures::future::join(sending, barring).await;
     }
 
     async fn burst(&self) {

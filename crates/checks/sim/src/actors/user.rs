@@ -96,19 +96,22 @@ impl User {
         receipt.outcome.ok()
     }
 
-    pub(super) async fn revoke(&self, order: &Command) {
+    /// Sends a barrier for an `order`, and notes whether a replica then signs that it can never run.
+    pub(super) async fn bar(&self, order: &Command, key: &SecretKey) {
         let (venue, id) = (self.ledger(LedgerId::VENUE), order.id());
         let asked = self.stage.logbook.now();
-        let lists = venue
-            .revoke(&[id], &[venue.secret_of(id.request)], &venue.identities())
-            .await
-            .unwrap_or_default();
-        // A restore loses revocations with the receipts of the same blocks.
+        let Ok(Signed { command, .. }) = venue.sign(key, Action::barrier(None)).await else {
+            return;
+        };
+        let request = command.request.with_count(order.request.count().wrapping_add(1));
+        self.submit(Command { request, ..command }.sign(key)).await;
+        let lists = venue.signed_lists(&[id], &venue.identities()).await.unwrap_or_default();
+        // A restore loses cancels with the receipts of the same blocks.
         if self.stage.logbook.will_survive(venue.id(), asked)
-            && order.action.opens_risk()
+            && order.action.has_orders()
             && lists.iter().any(|it| it.orders.contains(&id.hash()))
         {
-            self.stage.logbook.count("orders revoked");
+            self.stage.logbook.count("orders listed");
             self.stage.logbook.did_not_run(order.request);
         }
     }

@@ -13,6 +13,7 @@ mod repairs;
 mod resends;
 mod revocations;
 mod rewinds;
+mod sessions;
 mod versions;
 
 use fixtures::{Puppet, Solo, deployment};

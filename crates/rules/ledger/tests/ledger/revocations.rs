@@ -1,6 +1,12 @@
-//! An order that the venue lists as revoked has not run, and never does.
+//! Logs of version 5 revoked orders one by one, and replay as they ran.
 
 use super::*;
+
+fn pair() -> (Solo<Puppet>, Solo<Puppet>) {
+    let (mut venue, mut home) = super::pair();
+    (venue.version, home.version) = (Version::V5, Version::V5);
+    (venue, home)
+}
 
 fn order(venue: &mut Solo<Puppet>, reduce_only: bool) -> Signed {
     let kind = OrderKind::Limit { price: Price::whole(100) };
@@ -16,64 +22,37 @@ fn revocation(ledger: &mut Solo<Puppet>, orders: &[CommandId]) -> Signed {
     ledger.sign(&SecretKey::from_phrase("stranger"), Action::Revoke { orders })
 }
 
-fn listed(venue: &Solo<Puppet>, orders: &[CommandId]) -> Vec<CommandId> {
-    match venue.ledger.query(&Query::Revoked { orders: orders.to_vec() }) {
-        Ok(View::Revoked(listed)) => listed,
-        other => panic!("{other:?}"),
-    }
+/// How a leader named an order that a cancel had overtaken. A close had a name for each of its `scopes`.
+fn name_of_shed(order: &Signed, scopes: &[&[u8]]) -> Revocation {
+    let Command { signer, request, deadline, .. } = order.command;
+    let name = |scope: &&[u8]| OrderName(*Hash::of(&[&signer.0, scope]).0.first_chunk().unwrap());
+    let mut names = Vec::from_iter(scopes.iter().map(name));
+    names.sort();
+    Revocation::of(
+        deadline,
+        Hash::of(&[&signer.0, &encode(&ShedOrder { request, deadline, names })]),
+    )
 }
 
 #[test]
-fn an_order_runs_if_it_comes_before_its_revocation_and_is_listed_if_not() {
+fn an_order_runs_only_if_it_comes_before_its_revocation_even_under_the_next_version() {
     let (mut venue, _) = pair();
     let orders = [(); 4].map(|()| order(&mut venue, false));
     let ids = orders.each_ref().map(|it| it.command.id());
-    let ([early, late, withheld, other], revocation) = (orders, revocation(&mut venue, &ids[..3]));
-    assert_eq!(listed(&venue, &ids), []);
-
-    let receipts = venue.commit(vec![], vec![early.clone(), revocation, late.clone()]).receipts;
+    let ([early, late, withheld, other], revoke) = (orders, revocation(&mut venue, &ids[..3]));
+    let receipts = venue.commit(vec![], vec![early.clone(), revoke, late.clone()]).receipts;
     let outcomes = Vec::from_iter(receipts.iter().map(|it| it.outcome.clone()));
     assert_eq!(outcomes, [Ok(Done::Accepted), Ok(Done::Accepted), Err(Refusal::Overloaded)]);
-    assert_eq!(listed(&venue, &ids), ids[1..3]);
 
-    venue.now.term += 1;
+    (venue.now.term, venue.version) = (2, Version::V6);
+    let revoke = revocation(&mut venue, &ids[3..]);
+    assert_eq!(venue.submit(revoke), Err(Refusal::no_revoking()));
     restart(&mut venue);
     venue.wait(ids[2].deadline.since(venue.now.stamp));
     let again = venue.commit(vec![], vec![early, late]).receipts;
     assert_eq!(again, [receipts[0].clone(), receipts[2].clone()]);
     assert_eq!(venue.submit(withheld), Err(Refusal::Overloaded));
     assert_eq!(venue.submit(other), Ok(Done::Accepted));
-    assert_eq!((venue.ledger.rules().commands_run, &listed(&venue, &ids)[..]), (2, &ids[1..3]));
-}
-
-#[test]
-fn an_expired_order_is_listed_only_while_the_venue_knows_that_it_did_not_run() {
-    let (mut venue, _) = pair();
-    let [ran, lost] = [(); 2].map(|()| order(&mut venue, false));
-    let ids = [ran.command.id(), lost.command.id()];
-    venue.submit(ran).unwrap();
-    let mut answers = Vec::from_iter((0..40).map(|_| {
-        venue.wait(Span::seconds(1));
-        venue.commit(vec![], vec![]);
-        listed(&venue, &ids)
-    }));
-    answers.dedup();
-    assert_eq!(answers, [vec![], vec![ids[1]], vec![]]);
-    let too_late = revocation(&mut venue, &ids);
-    venue.submit(too_late).unwrap();
-    assert_eq!(listed(&venue, &ids), []);
-}
-
-#[test]
-fn an_order_that_may_have_run_in_blocks_that_a_restore_lost_is_not_listed() {
-    let (mut venue, _) = pair();
-    venue.commit(vec![], vec![]);
-    let (backup, ran) = (venue.clone(), order(&mut venue, false));
-    venue.submit(ran.clone()).unwrap();
-    venue.wait(Span::seconds(11));
-    venue.restore(&backup);
-    venue.commit(vec![], vec![]);
-    assert_eq!(listed(&venue, &[ran.command.id()]), []);
 }
 
 #[test]
@@ -94,11 +73,11 @@ fn nobody_can_revoke_a_cancel_an_exit_or_a_payout() {
 #[test]
 fn a_revocation_is_refused_whole_if_it_reaches_too_far_or_is_not_at_the_venue() {
     let (mut venue, mut home) = pair();
-    let near = order(&mut venue, false).command.id();
-    let deadline = venue.now.stamp.after(REVOCATION_LIFE_MAX).after(Span(1));
+    let order = order(&mut venue, false);
+    let (near, deadline) = (order.command.id(), venue.now.stamp.after(Span(12_000_001)));
     let both = revocation(&mut venue, &[near, CommandId { deadline, ..near }]);
     assert_eq!(venue.submit(both).unwrap_err().code(), "invalid");
-    assert_eq!(listed(&venue, &[near]), []);
+    assert_eq!(venue.submit(order), Ok(Done::Accepted));
     let astray = revocation(&mut home, &[near]);
     assert_eq!(home.submit(astray), Err(Refusal::WrongLedger));
     assert_eq!(
@@ -123,12 +102,8 @@ fn a_leader_bars_the_orders_and_exits_that_a_cancel_overtook_and_nothing_else() 
     let instructions = vec![Instruction::CancelAll { market: None }];
     let cancel = venue.sign(&alice, Action::Trade { account: None, instructions });
     let [entry, exit, later] = [false, true, false].map(|it| order(&mut venue, it));
-    let name = |signed: &Signed| {
-        let Command { signer, request, deadline, .. } = signed.command;
-        let any = ShedOrder { request, deadline, names: vec![] };
-        ShedOrder::of(&signed.command).unwrap_or(any).revocation(signer)
-    };
-    let orders = [&entry, &exit, &cancel].map(name).into();
+    let (name, market) = (|it| name_of_shed(it, &[]), encode(&(1_u8, MarketId(0))));
+    let orders = vec![name(&entry), name_of_shed(&exit, &[&[0], &market]), name(&cancel)];
     venue.run(&fixtures::founder(0).1, Action::Revoke { orders }).unwrap();
     let by_stranger = Action::Revoke { orders: vec![name(&later)] };
     venue.run(&SecretKey::from_phrase("stranger"), by_stranger).unwrap();
@@ -147,7 +122,7 @@ fn a_replaced_leader_bars_orders_in_its_last_blocks_and_not_later() {
     let refusals = [Span::seconds(1), DEADLINE_MAX].map(|wait| {
         venue.wait(wait);
         let entry = order(&mut venue, false);
-        let orders = vec![ShedOrder::of(&entry.command).unwrap().revocation(entry.command.signer)];
+        let orders = vec![name_of_shed(&entry, &[])];
         venue.run(&fixtures::founder(0).1, Action::Revoke { orders }).unwrap();
         venue.submit(entry).err()
     });
@@ -158,7 +133,10 @@ fn a_replaced_leader_bars_orders_in_its_last_blocks_and_not_later() {
 fn a_strangers_revocations_leave_room_for_a_traders() {
     let (mut venue, _) = pair();
     let id = order(&mut venue, false).command.id();
-    let made_up = |it: u64| OrderSecret(it.to_le_bytes()).revocation(id.deadline.after(Span(1)));
+    let made_up = |it: u64| Revocation {
+        deadline: id.deadline.after(Span(1)),
+        digest: DigestPrefix(it.to_le_bytes()),
+    };
     for orders in Vec::from_iter((0..154_000).map(made_up)).chunks(REVOCATIONS_MAX) {
         _ = venue
             .run(&SecretKey::from_phrase("stranger"), Action::Revoke { orders: orders.into() });

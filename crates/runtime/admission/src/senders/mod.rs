@@ -40,8 +40,8 @@ pub struct Ticket {
     pub steps: usize,
     /// When it was admitted, if it has orders and so may be shed for its wait.
     pub waits_since: Option<u64>,
-    /// Whether it has turned out to cancel after orders of its sender were shed.
-    pub follows_shed: bool,
+    /// See [`wire::Action::barrier`].
+    pub is_barrier: bool,
 }
 
 /// The bytes of one kind that are queued.
@@ -296,7 +296,7 @@ impl<T> Senders<T> {
 
     /// Takes out the oldest orders that have waited since before `late`. Each sender's first close, and an
     /// order that is about to run, go only if they have waited since before `too_late`.
-    pub fn shed(&mut self, late: u64, too_late: u64) -> Vec<T> {
+    pub fn shed(&mut self, late: u64, too_late: u64) -> Vec<(Sender, T)> {
         let old = self.kept_closes.range(..(too_late, 0)).chain(self.orders.range(..(late, 0)));
         let old = Vec::from_iter(old.take(SHED_AT_ONCE).map(|(at, by)| (*at, *by)));
         if old.is_empty() {
@@ -312,7 +312,8 @@ impl<T> Senders<T> {
                 self.kept_closes.insert((since, number), id);
                 self.orders.remove(&(since, number));
             } else if since < too_late || !next_up.contains(&id) {
-                shed.push(self.remove(id, false).1);
+                let (ticket, command) = self.remove(id, false);
+                shed.push((ticket.sender, command));
             }
         }
         shed

@@ -12,7 +12,7 @@ fn ticket(connection: u64, signer: u64, kind: Kind, steps: usize, since: u64) ->
         bytes: 10,
         steps,
         waits_since,
-        follows_shed: false,
+        is_barrier: false,
     }
 }
 
@@ -167,12 +167,16 @@ fn an_account_waits_for_the_matching_that_it_causes_but_its_cancels_do_not() {
     assert_eq!(drain(&mut senders, Kind::Order), ["XBo1", "XBo1", "XBo1", "XAo1"]);
 }
 
+fn shed<T>(senders: &mut Senders<T>, late: u64, too_late: u64) -> Vec<T> {
+    senders.shed(late, too_late).into_iter().map(|(_, command)| command).collect()
+}
+
 #[test]
 fn shedding_keeps_cancels_and_for_a_while_one_close_and_the_order_that_is_next() {
     let mut senders = queued(&["XAo1", "XAo2", "XAc1", "XAr1", "XAr2", "Xbr1", "Xbr2"]);
     senders.push(Ticket { waits_since: Some(5), ..named("XAo3") }, None, "XAo3");
-    assert_eq!(senders.shed(5, 0), ["XAo2", "XAr2", "Xbr2"]);
-    assert_eq!(senders.shed(5, 5), ["XAr1", "XAo1", "Xbr1"]);
+    assert_eq!(shed(&mut senders, 5, 0), ["XAo2", "XAr2", "Xbr2"]);
+    assert_eq!(shed(&mut senders, 5, 5), ["XAr1", "XAo1", "Xbr1"]);
     assert_eq!((senders.bytes(), senders.oldest()), (20, Some(5)));
     let left = std::iter::from_fn(|| pop(&mut senders, |_| true)).map(|(_, name)| name);
     assert_eq!(Vec::from_iter(left), ["XAc1", "XAo3"]);
@@ -181,9 +185,9 @@ fn shedding_keeps_cancels_and_for_a_while_one_close_and_the_order_that_is_next()
 #[test]
 fn a_close_that_was_kept_is_shed_once_a_cancel_waits_behind_it() {
     let mut senders = queued(&["XAc2", "XAr1"]);
-    assert!(senders.shed(5, 0).is_empty());
+    assert!(shed(&mut senders, 5, 0).is_empty());
     senders.push(named("XAc1"), None, "XAc1");
-    assert_eq!(senders.shed(5, 0), ["XAr1"]);
+    assert_eq!(shed(&mut senders, 5, 0), ["XAr1"]);
 }
 
 #[test]
@@ -198,8 +202,8 @@ fn cancels_hasten_only_their_own_senders_earlier_orders_and_each_only_once() {
             name,
         );
     }
-    let shed = [70, 71, 100, 101].map(|late| senders.shed(late, late));
-    assert_eq!(shed, [vec![], vec!["Xao1", "Xao2"], vec![], vec!["Xbo1", "Xao3"]]);
+    let gone = [70, 71, 100, 101].map(|late| shed(&mut senders, late, late));
+    assert_eq!(gone, [vec![], vec!["Xao1", "Xao2"], vec![], vec!["Xbo1", "Xao3"]]);
 }
 
 #[test]
@@ -207,7 +211,7 @@ fn an_order_that_was_long_in_its_check_is_not_shed_as_it_comes_out() {
     let mut senders = Senders::default();
     senders.count_waits_from(100);
     senders.push(named("Xao1"), None, "Xao1");
-    assert_eq!([100, 101].map(|late| senders.shed(late, late).len()), [0, 1]);
+    assert_eq!([100, 101].map(|late| shed(&mut senders, late, late).len()), [0, 1]);
 }
 
 #[test]
@@ -238,8 +242,8 @@ fn whatever_happens_each_command_leaves_once_and_those_served_keep_their_senders
             9 if now < 49_000 => _ = senders.pause(ticket.sender.0),
             10 => senders.resume(0..3),
             11 => {
-                let shed = senders.shed(now.saturating_sub(200), now.saturating_sub(400));
-                assert!(shed.iter().all(|it| waiting.remove(it)));
+                let gone = shed(&mut senders, now.saturating_sub(200), now.saturating_sub(400));
+                assert!(gone.iter().all(|it| waiting.remove(it)));
             }
             _ => {
                 let Some((ticket, command)) = pop(&mut senders, |_| true) else { continue };

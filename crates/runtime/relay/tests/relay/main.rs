@@ -440,9 +440,10 @@ async fn a_client_whose_large_packets_miss_the_leader_goes_through_a_follower() 
     let host = ledgers.narrow_host(LedgerId::VENUE).await;
     let client = client::Client::new(host, ledgers.client.deployment().clone());
     let term = ledgers.leader(LedgerId::VENUE).await.term;
-    let order = wire::Revocation::of(wire::Stamp(0), wire::Hash([0; 32]));
+    let grant =
+        wire::Grant { to: wire::SecretKey::from_phrase("maker").public(), amount: wire::Amount(1) };
     let send_large = async || {
-        let action = wire::Action::Revoke { orders: vec![order; wire::REVOCATIONS_MAX] };
+        let action = wire::Action::Mint { asset: wire::AssetId(0), grants: vec![grant; 100] };
         let signed = client.venue().sign(&wire::SecretKey::from_phrase("maker"), action).await?;
         client.venue().submit(signed).await
     };

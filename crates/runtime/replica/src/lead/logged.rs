@@ -19,6 +19,7 @@ pub fn is_of_copies(name: u64) -> bool {
     name == copies_of(name)
 }
 
+#[derive(Clone)]
 pub struct Names(FixedState);
 
 impl Names {

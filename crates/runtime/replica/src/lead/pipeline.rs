@@ -70,8 +70,6 @@ type Verdict = Result<Box<Verified>, Refusal>;
 /// A command that may go in a block.
 pub struct Ready {
     pub command: Box<Verified>,
-    /// See [`Submission::number`].
-    pub number: u64,
     pub reply: Reply,
     pub checked_at: u64,
 }
@@ -122,7 +120,6 @@ pub struct Unchecked {
 struct Checking {
     ticket: Ticket,
     turn: Option<Turn>,
-    number: u64,
     reply: Reply,
     began: u64,
 }
@@ -208,7 +205,7 @@ impl Pipeline {
         self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
         if !self.has_room(&ticket, self.capacity) {
             if !self.has_spare_room(&ticket) {
-                command.call.shed();
+                command.call.reply.shed();
                 return false;
             }
             if accounts.get(&ticket.sender).is_none() {
@@ -226,7 +223,7 @@ impl Pipeline {
         self.ready.senders.identify(sender, trader);
         if self.unproven.remove(sender) && trader.is_none() {
             while let Some(command) = self.unchecked.senders.take_newest(sender) {
-                command.call.shed();
+                command.call.reply.shed();
             }
         }
     }
@@ -242,6 +239,10 @@ impl Pipeline {
     /// Whether the commands that wait are so long that turns and checks add little to their cost.
     pub fn has_long_commands(&self) -> bool {
         self.steps(Kind::VARIANTS) > SHORT_COMMAND_STEPS * (self.unchecked.len() + self.ready.len())
+    }
+
+    pub fn takes_turns(&self) -> bool {
+        self.unchecked.takes_turns() || self.ready.takes_turns()
     }
 
     pub fn is_sorting(&self) -> bool {
@@ -363,7 +364,7 @@ impl Pipeline {
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
-                call.shed();
+                call.reply.shed();
                 continue;
             }
             oldest = oldest.min(call.arrived_at);
@@ -371,8 +372,8 @@ impl Pipeline {
             count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
-            let Submission { signed, number, reply, .. } = call;
-            self.checking.push_back(Checking { ticket, turn, number, reply, began });
+            let Submission { signed, reply, .. } = call;
+            self.checking.push_back(Checking { ticket, turn, reply, began });
             commands.push(signed);
         }
         if commands.is_empty() {
@@ -409,13 +410,12 @@ impl Pipeline {
         self.check_time = took.max(self.check_time + (took - self.check_time) * CHECK_TIME_GAIN);
         let mut judged = [0; KINDS];
         for verdict in verdicts {
-            let Checking { ticket, turn, number, reply, .. } =
-                self.checking.pop_front().expect("one each");
+            let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
             match verdict {
                 Ok(command) => {
                     turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
-                    let ready = Ready { command, number, reply, checked_at };
+                    let ready = Ready { command, reply, checked_at };
                     let earlier = &mut judged[ticket.served_as as usize];
                     match turn.is_some_and(Turn::is_accounts) && *earlier < OVERTAKING {
                         true => self.ready.push_ahead(ticket, ready, checked_at, accounts),

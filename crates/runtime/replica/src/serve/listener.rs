@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use admission::share::Share;
 use admission::turns::Caller;
-use client::overtaking::ShedOrders;
 use host::{Listener, Throttle};
 use tokio::task::JoinSet;
 use wire::stream::is_loopback;
@@ -28,46 +27,44 @@ pub async fn listen(mut listener: Box<dyn Listener>, services: Arc<Services>) {
     let unsent = Share::new(UNSENT_BYTES_MAX, UNSENT_BYTES_ASSURED);
     let feeds = Share::new(FEEDS_MAX, FEEDS_ASSURED);
     let streams = Share::new(STREAMS_MAX, STREAMS_ASSURED);
-    let shed = ShedOrders::default();
     let junk = Throttle::new(JUNK_CREDIT);
     let (mut open, mut sessions, mut id) = (BTreeMap::new(), JoinSet::new(), 0);
     loop {
         tokio::select! {
-                    Some(ended) = sessions.join_next() => {
-                        open.remove(&ended.expect("a session does not panic"));
+            Some(ended) = sessions.join_next() => {
+                open.remove(&ended.expect("a session does not panic"));
+            }
+            accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
+                Ok((stream, from)) => {
+                    if open.len() >= node.config.options.connections_max {
+                        evict(&mut open);
                     }
-                    accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
-                        Ok((stream, from)) => {
-                            if open.len() >= node.config.options.connections_max {
-                                evict(&mut open);
-                            }
-                            id += 1;
-                            let connection = Arc::new_cyclic(|own| Connection {
-                                id,
-                                caller: caller(&from, own.clone()),
-                                outbox: Outbox::new(unsent.sibling()),
-                                feeds: feeds.sibling(),
-                                streams: streams.sibling(),
-                                heard_at: node.now().into(),
-                                is_redirected: false.into(),
-                                shed: shed.sibling().into(),
-        junk: junk.sibling(),
-                                metrics: node.metrics.clone(),
-                            });
-                            open.insert(id, connection.clone());
-                            let session = session::run(stream, identity.clone(), connection, services.clone());
-                            sessions.spawn(async move {
-                                session.await;
-                                id
-                            });
-                        }
-                        Err(error) => {
-                            tracing::warn!(%error, "cannot accept a connection");
-                            evict(&mut open);
-                            tokio::time::sleep(ACCEPT_REST).await;
-                        }
-                    }
+                    id += 1;
+                    let connection = Arc::new_cyclic(|own| Connection {
+                        id,
+                        caller: caller(&from, own.clone()),
+                        outbox: Outbox::new(unsent.sibling()),
+                        feeds: feeds.sibling(),
+                        streams: streams.sibling(),
+                        heard_at: node.now().into(),
+                        is_redirected: false.into(),
+                        junk: junk.sibling(),
+                        metrics: node.metrics.clone(),
+                    });
+                    open.insert(id, connection.clone());
+                    let session = session::run(stream, identity.clone(), connection, services.clone());
+                    sessions.spawn(async move {
+                        session.await;
+                        id
+                    });
                 }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    evict(&mut open);
+                    tokio::time::sleep(ACCEPT_REST).await;
+                }
+            }
+        }
         node.metrics.connections.set(open.len() as i64);
     }
 }

@@ -10,7 +10,6 @@ mod listener;
 mod log;
 mod reads;
 mod recent;
-mod revocations;
 mod session;
 mod streams;
 mod subscribers;
@@ -44,7 +43,6 @@ pub struct Services {
     pub exports: Exports,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
-    pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
 }
 

@@ -18,7 +18,7 @@ mod overload;
 mod paths;
 mod reads;
 mod records;
-mod revocations;
+mod sessions;
 mod sick;
 mod slow;
 mod snapshots;

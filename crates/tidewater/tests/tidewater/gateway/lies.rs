@@ -304,34 +304,38 @@ async fn an_order_that_a_gateway_says_it_shed_is_settled_by_a_replica_after_its_
 }
 
 #[tokio::test]
-async fn orders_that_a_gateway_withholds_as_shed_are_revoked_and_cannot_be_sent_later() {
+async fn orders_that_a_gateway_withholds_as_shed_are_barred_and_cannot_be_sent_later() {
     let rig = Rig::start().await;
-    let liar = Liar::start(&rig, |response| match response {
+    start_gateway(&rig).await;
+    let spoil = |request: &mut Request| {
+        if let Request::SubmitForSignature { signed, .. } = request {
+            signed.signature = Signature([1; 64]);
+        }
+    };
+    let lie = |response: &mut Response| match response {
         Response::Refused(refusal @ Refusal::BadSignature) => *refusal = Refusal::Overloaded,
         Response::Outcome(_) => *response = Response::Refused(Refusal::NotAllowed),
         _ => {}
-    })
-    .await;
-    let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
-    let (key, trade) =
-        (SecretKey::from_phrase("alice"), Action::Trade { account: None, instructions });
-    let client = liar.client_of(without_addresses(&rig));
-    let withhold_and_then_send = async || {
-        let order = client.venue().sign(&key, trade.clone()).await.unwrap();
-        let withheld = Signed { signature: Signature([1; 64]), ..order.clone() };
-        let told = client.venue().submit(withheld).await;
-        let outcome = rig.client.venue().submit(order).await.map(|it| it.outcome);
-        assert!(matches!(told, Err(Error::Unknown { .. })) || !matches!(outcome, Ok(Ok(_))));
-        (told, outcome)
     };
-    // On a busy machine an order may expire before it is revoked.
-    let revoked = (Err(Refusal::Overloaded.into()), Ok(Err(Refusal::Overloaded)));
-    becomes(revoked, withhold_and_then_send).await;
+    let liar = Liar::with(rig.cluster.gateway(0).unwrap().stream, spoil, lie, |_| false).await;
+    let (key, client) = (SecretKey::from_phrase("alice"), liar.client_of(without_addresses(&rig)));
+    let withhold_and_then_send = async || {
+        let instructions = vec![Instruction::Place { order: limit(Side::Buy, 1, 100) }];
+        let mut order = None;
+        let trade = Action::Trade { account: None, instructions };
+        let told = client.venue().call(&key, trade, |it| order = Some(it.clone())).await.map(drop);
+        let outcome = rig.client.venue().submit(order?.sign(&key)).await.map(|it| it.outcome);
+        assert!(matches!(told, Err(Error::Unknown { .. })) || !matches!(outcome, Ok(Ok(_))));
+        Some((told, outcome))
+    };
+    // On a busy machine an order may expire before it is barred.
+    let barred = (Err(Refusal::Overloaded.into()), Ok(Err(Refusal::Overloaded)));
+    becomes(Some(barred), withhold_and_then_send).await;
 }
 
 /// The previous release's clients believe only the replicas in their files.
 #[tokio::test]
-async fn an_outcome_and_a_revocation_are_signed_by_whichever_replica_the_caller_lists() {
+async fn an_outcome_and_a_list_are_signed_by_whichever_replica_the_caller_lists() {
     let (rig, _) = open().await;
     let (client, key) = (through_gateway(&rig), SecretKey::from_phrase("alice"));
     let (venue, instructions) =
@@ -340,7 +344,12 @@ async fn an_outcome_and_a_revocation_are_signed_by_whichever_replica_the_caller_
     for listed in venue.identities() {
         let signers = async || {
             let command = venue.sign(&key, trade.clone()).await.ok()?.command.id();
-            let (orders, secrets) = (vec![command], vec![venue.secret_of(command.request)]);
+            let barrier = venue.sign(&key, Action::barrier(None)).await.ok()?;
+            venue
+                .submit(fixtures::counted(barrier, &key, command.request.count() + 1))
+                .await
+                .ok()?;
+            let (orders, secrets) = (vec![command], vec![OrderSecret([0; 8])]);
             let revoke = Request::RevokeOwn { orders, secrets, replicas: vec![listed] };
             let Ok(Response::Revoked(lists)) = venue.ask(&revoke).await else { return None };
             Some([

@@ -43,6 +43,8 @@ struct Case {
     answers: Vec<String>,
     signed: Option<SignedBy>,
     revoked: Option<ListedBy>,
+    version: Option<u16>,
+    barrier: Option<bool>,
     outcome: String,
     copies: Option<usize>,
 }
@@ -65,6 +67,7 @@ struct Gateway {
     table: Arc<Table>,
     case: Case,
     copies: Arc<Mutex<Vec<Command>>>,
+    barriers: Arc<Mutex<Vec<Command>>>,
 }
 
 impl Body {
@@ -111,6 +114,23 @@ impl Gateway {
                     (fixtures::deployment(1), (0..KEYS).map(|it| fixtures::founder(it).1));
                 let (ledger, listed) = ((&file, LedgerId::VENUE), &file.ledgers[0].replicas);
                 Response::Replicas(fixtures::replica_evidence(ledger, challenge, keys, listed))
+            }
+            (Request::Read(question), _)
+                if question.parse() == Ok(Query::Versions) && self.case.version.is_some() =>
+            {
+                let versions = Versions { active: self.case.version?, supported: 6 };
+                let origin = (fixtures::deployment(1).id, LedgerId::VENUE);
+                let (at, key) = (BlockInfo::default(), fixtures::founder(0).1);
+                Response::SignedAnswer(question.answer(
+                    origin,
+                    at,
+                    Ok(View::Versions(versions)),
+                    &key,
+                ))
+            }
+            (Request::Submit(signed), _) if signed.command.action.is_barrier() => {
+                self.barriers.lock().unwrap().push(signed.command);
+                Response::Refused(Refusal::Overloaded)
             }
             (Request::Submit(signed) | Request::SubmitForSignature { signed, .. }, _) => {
                 copies.push(signed.command.clone());
@@ -193,10 +213,14 @@ async fn every_case_has_the_outcome_that_the_table_gives() {
     let mut wrong = vec![];
     for case in &table.cases {
         let (world, table, copies) = (World::new(1), table.clone(), Arc::default());
-        let gateway = Gateway { world, table, case: case.clone(), copies };
+        let gateway =
+            Gateway { world, table, case: case.clone(), copies, barriers: Arc::default() };
         let (outcome, copies) = (gateway.outcome().await, gateway.copies.lock().unwrap().clone());
         let expected = vec![copies[0].clone(); case.copies.unwrap_or(copies.len())];
-        if outcome != case.outcome || copies != expected {
+        let barriers =
+            Vec::from_iter(gateway.barriers.lock().unwrap().iter().map(|it| it.request.count()));
+        let due = case.barrier.map(|it| Vec::from_iter(it.then(|| copies[0].request.count() + 1)));
+        if outcome != case.outcome || copies != expected || due.is_some_and(|it| it != barriers) {
             wrong.push(format!("{}: {outcome} after {} copies", case.name, copies.len()));
         }
     }
