@@ -62,10 +62,11 @@ def behind_liar(request, cluster):
     server.gateway = cluster.url
     threading.Thread(target=server.serve_forever, args=[0.01]).start()
 
-    def client(key, *others, patience=30, **lies):
+    def client(key, *others, patience=30, life="3s", **lies):
         server.lies, urls = lies, [f"http://127.0.0.1:{server.server_port}", *others]
         deployment = cluster.fingerprint() if request.param == "fingerprint" else None
-        return Client(urls, key, deployment=deployment, deadline="60s", patience=patience)
+        lives = {"deadline": "60s", "order_deadline": life}
+        return Client(urls, key, deployment=deployment, patience=patience, **lives)
 
     yield client
     server.shutdown()
@@ -169,6 +170,27 @@ def test_a_command_that_a_gateway_holds_back_is_not_said_to_be_refused(cluster, 
     with behind_liar(key, cluster.url, commands=lambda _: REFUSAL) as client:
         client.transfer("SALT", payee.public, 10)
     assert free(reader) == 20
+
+
+def test_an_order_that_a_gateway_holds_back_as_shed_is_barred_before_its_deadline(
+    cluster, behind_liar
+):
+    def shed_all_but_barriers(ask):
+        def spoil(it):
+            if it["command"]["action"]["instructions"][0]["type"] == "cancel":
+                return it
+            held.append(it)
+            return it | {"signature": "00" * 64}
+
+        ask(spoil)
+        return 429, {"error": {"code": "overloaded"}, "retry": "resend"}
+
+    (key, owner), held = cluster.trader(locked=1_000), []
+    client = behind_liar(key, life="60s", commands=shed_all_but_barriers)
+    with client, pytest.raises(Refused, match="overloaded"):
+        client.order(orders.place(client.market("BTC"), "buy", 1, 96))
+    with pytest.raises(Refused, match="overloaded"):
+        owner.resend(held[0])
 
 
 def test_a_batch_that_no_ledger_takes_is_refused_for_good(cluster, behind_liar):

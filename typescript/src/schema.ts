@@ -981,9 +981,9 @@ export interface paths {
         get?: never;
         put?: never;
         /**
-         * Make the shedding of orders final
-         * @description An order that opens risk, and that a replica's list names, has not run and never will. One that no
-         *     list names has run, or could not be revoked: ask again after its deadline, and then for its outcome.
+         * Which shed orders can never run, signed by a replica
+         * @description An order that opens risk, and that a list names, has not run and never will. One that no list names has
+         *     run, or still can: ask again after a later cancel of its session or its deadline, and then for its outcome.
          */
         post: operations["revoke"];
         delete?: never;
@@ -3142,7 +3142,7 @@ export interface components {
             /** @description When it last changed. Orders that end in one block get successive microseconds. */
             updated: components["schemas"]["Stamp"];
         };
-        /** @description What revokes one order. The order's request id ends with a hash of it, so only its signer knows it. */
+        /** @description What revoked one order in version 5. The order's request id ended with a hash of it. */
         OrderSecret: string;
         /** @enum {string} */
         OrderStatus: "open" | "filled" | "cancelled" | "unknown";
@@ -4235,10 +4235,7 @@ export interface components {
          * @enum {string}
          */
         ReturnCause: "supply_cap" | "unlisted_asset" | "too_many_claims" | "too_small";
-        /**
-         * @description Names an order: by its digest in version 4, and from version 5 by its secret. A collision would only
-         *     refuse another.
-         */
+        /** @description Names an order: by its digest in version 4, and by its secret in version 5. */
         Revocation: {
             deadline: components["schemas"]["Stamp"];
             digest: components["schemas"]["DigestPrefix"];
@@ -4247,8 +4244,8 @@ export interface components {
             orders: components["schemas"]["CommandId"][];
             /** @description The identities that you can check, as for an outcome. */
             replicas: components["schemas"]["Key"][];
-            /** @description One for each order. */
-            secrets: components["schemas"]["OrderSecret"][];
+            /** @description Ignored. Clients of 0.4.0 send one for each order. */
+            secrets?: components["schemas"]["OrderSecret"][];
         };
         Revoked: {
             /** @description They may name other callers' orders too. */
@@ -4462,7 +4459,7 @@ export interface components {
         };
         /**
          * @description One replica's word that no command with any of these ids has run at the venue, and that none which
-         *     opens risk ever can. It says nothing of other commands.
+         *     opens risk ever can. From version 6, nor can any that places or amends. It says nothing of others.
          */
         SignedRevocations: {
             /** @description The SHA-256 hash of each encoded id. */
@@ -9649,7 +9646,7 @@ export interface operations {
             };
         };
         responses: {
-            /** @description Make the shedding of orders final */
+            /** @description Which shed orders can never run, signed by a replica */
             200: {
                 headers: {
                     [name: string]: unknown;

@@ -22,7 +22,7 @@ const EARNED: u32 = 5;
 const TOKENS_AT_START: u32 = 2 * PRICE;
 /// A sender with no tokens is let in this often, to find out whether there is room for it again.
 const PROBE_GAP: u64 = WAIT_MAX / 4;
-/// Windows apply for this long after the queue was seen to stand, so that it never runs dry for them.
+/// Windows apply for this long after the queue was last seen crowded, so that it does not run dry for them.
 const APPLY_FOR: u64 = OVERLOAD_WAIT_MAX / 2;
 
 /// The connections' thread and the leader's share it.
@@ -67,7 +67,7 @@ impl Windows {
         true
     }
 
-    /// The queue has orders that have waited long.
+    /// The queue is crowded, and is shedding.
     pub fn apply(&self, now: u64) {
         self.apply_until.store(now + APPLY_FOR, Relaxed);
     }

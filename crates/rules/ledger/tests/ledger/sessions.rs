@@ -194,7 +194,7 @@ fn the_state_holds_no_session_two_minutes_after_its_last_cancel() {
 #[test]
 fn in_random_histories_no_listed_order_runs_and_only_a_later_cancel_bars_one() {
     let (mut listed_early, mut barred) = (0, 0);
-    for seed in 0..40 {
+    for seed in 0..300 {
         let ((mut venue, _), mut random) = (pair(), ChaCha8Rng::seed_from_u64(seed));
         let (mut counts, mut pool) = ([SESSION - 5, 7 * SESSION], Vec::<Signed>::new());
         let (mut listed, mut ran) = (vec![], Vec::<(Command, Stamp)>::new());
