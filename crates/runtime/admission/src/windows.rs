@@ -22,7 +22,7 @@ const EARNED: u32 = 5;
 const TOKENS_AT_START: u32 = 2 * PRICE;
 /// A sender with no tokens is let in this often, to find out whether there is room for it again.
 const PROBE_GAP: u64 = WAIT_MAX / 4;
-/// Windows apply for this long after the queue was last seen crowded, so that it does not run dry for them.
+/// Windows apply for this long after the queue was last seen crowded, unless it empties first.
 const APPLY_FOR: u64 = OVERLOAD_WAIT_MAX / 2;
 
 /// The connections' thread and the leader's share it.
@@ -70,6 +70,11 @@ impl Windows {
     /// The queue is crowded, and is shedding.
     pub fn apply(&self, now: u64) {
         self.apply_until.store(now + APPLY_FOR, Relaxed);
+    }
+
+    /// The queue is empty.
+    pub fn lift(&self) {
+        self.apply_until.store(0, Relaxed);
     }
 
     /// Whether any order has been refused here since the last call.
@@ -140,5 +145,7 @@ mod tests {
         let senders = [BUSY, in_its_place, (2, 2), (1, 4)];
         assert_eq!(senders.map(|it| admitted(&windows, it, 1)), [0, 100, 100, 100]);
         assert!(windows.admits(|| BUSY, 1 + APPLY_FOR));
+        windows.lift();
+        assert!(windows.admits(|| BUSY, 2));
     }
 }

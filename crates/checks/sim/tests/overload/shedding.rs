@@ -215,6 +215,7 @@ fn in_lasting_overload_most_of_a_busy_senders_refusals_never_wait_in_the_queue()
         let shed = late.iter().filter(|it| !it.has_run).count();
         let at_once = late.iter().filter(|it| !it.has_run && it.wait < millis(5)).count();
         assert!(4 * at_once > 3 * shed, "{at_once} of {shed}");
+        assert!(late.iter().all(|it| it.wait <= millis(ANSWER_MAX)));
         // The thread could run 2,000 of these batches in that second.
         assert!(late.len() - shed >= 1_800, "{} of {}", late.len() - shed, late.len());
     });
