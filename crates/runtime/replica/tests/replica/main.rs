@@ -18,6 +18,7 @@ mod overload;
 mod paths;
 mod reads;
 mod records;
+mod servers;
 mod sessions;
 mod sick;
 mod slow;
