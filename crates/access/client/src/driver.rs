@@ -83,7 +83,7 @@ impl Mark {
 
 pub(crate) enum Outgoing {
     Call(u64, Bytes, oneshot::Sender<Response>),
-    /// A call that submits orders to a leader. It is shed if it is still here at that time.
+    /// A call that submits orders. It is shed if it is still here at that time.
     Orders(u64, Bytes, oneshot::Sender<Response>, Instant),
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),

@@ -20,7 +20,7 @@ use wire::{Command, CommandKind, Key, Stamp};
 
 use crate::Connection;
 
-/// How long an order may wait for a narrow path to the leader.
+/// How long an order may wait for a narrow path, or for a server that reads slowly.
 const WAIT_MAX: Duration = Duration::from_micros(admission::shedding::WAIT_MAX);
 
 #[derive(Default)]
@@ -91,15 +91,15 @@ impl Outbox {
     }
 
     /// Queues `request`, which submits `command`.
-    pub fn join(&self, command: &Command, request: Bytes, is_for_leader: bool) -> Place<'_> {
+    pub fn join(&self, command: &Command, request: Bytes) -> Place<'_> {
         let queue = &mut *self.0.lock();
         queue.last_number += 1;
         let (number, kind) = (queue.last_number, CommandKind::of(&command.action));
         let (signer, count) =
             (queue.signers.entry(command.signer).or_default(), command.request.count());
         // A signer's only command may wait twice as long, and so outlasts a flood.
-        let wait_max = (is_for_leader && command.action.has_orders())
-            .then(|| WAIT_MAX * (1 + u32::from(signer.queued == 0)));
+        let wait_max =
+            command.action.has_orders().then(|| WAIT_MAX * (1 + u32::from(signer.queued == 0)));
         let queued = Queued { request, wait_max, answer: None, copies: 0, is_shed: false };
         queue.commands.insert(number, queued);
         (signer.queued, signer.last_command) = (signer.queued + 1, number);

@@ -389,8 +389,7 @@ impl Ledger {
         if let Some(now) = self.redialer().clock().now() {
             self.0.outbox.drop_expired(now);
         }
-        let (mut place, mut refusal) =
-            (self.0.outbox.join(command, request.into(), !self.uses_gateway()), None);
+        let (mut place, mut refusal) = (self.0.outbox.join(command, request.into()), None);
         // A stranger resends its own commands in order, and could fill the memory by hanging up.
         if !holder.is_stranger() || self.uses_gateway() {
             place.stay_until(command.deadline);

@@ -1,5 +1,6 @@
 //! Serves the binary stream of [`wire::stream`].
 
+mod calls;
 mod deliveries;
 mod evidence;
 mod exports;
@@ -8,16 +9,21 @@ mod forwarding;
 mod listener;
 mod log;
 mod reads;
+pub mod records;
+mod server;
 mod servers;
 mod session;
 mod streams;
 
 use std::sync::Arc;
 
-pub use exports::Exports;
+pub use calls::Calls;
+pub use exports::{Exports, Reserved, export};
 pub use forwarding::Forwarding;
-pub use listener::listen;
-pub use reads::start_reads;
+pub use listener::{Accepted, Listening, listen};
+pub use reads::{Reads, start_desk, start_reads};
+pub use server::Server;
+pub use session::run as run_session;
 
 use crate::connection::Reply;
 use crate::node::Node;
@@ -35,7 +41,7 @@ pub struct Services {
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,
-    pub exports: Exports,
+    pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
     pub notices: Noticeboard,
