@@ -53,8 +53,6 @@ Now the windows lift at once when it empties, and that counts only if no checked
 
 Not built: dropping by each sender's recent rate, with no word from the queue. The connections' thread knows no account's credit, so it would have taken the large accounts' half of the turns.
 
-MEASUREMENTS
-
 ## What is left
 
 - **A served command still takes turns,** through two B-trees and three hash maps. So does the first shed order of each sender in a second, which is most of them in a crowd of small traders.
