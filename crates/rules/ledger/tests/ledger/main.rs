@@ -8,11 +8,13 @@ mod formats;
 mod keys;
 mod proofs;
 mod proposals;
+mod refreshing;
 mod reopening;
 mod repairs;
 mod resends;
 mod revocations;
 mod rewinds;
+mod sessions;
 mod versions;
 
 use fixtures::{Puppet, Solo, deployment};
