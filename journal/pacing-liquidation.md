@@ -19,5 +19,9 @@ The model's steps always take the same time. Real ones differ threefold within a
 ## The slowest seizure
 
 Pacing makes a burst last longer. Most of the slowest seizure is another wait, though: a small debt could [wait half a second](seizing-less.md) for the book, and with five prices a second it was seized at the third price.
-Version 6 waits 300 ms, so it is seized at the second. In the benchmark's `cascade 0.5 ms=2`, that made 6.6% more seizures in the crash, with no change in time, and left the fund with $47.23 million where it had 47.19.
-A debt whose account is queued for a close may still wait for a second.
+With a wait of 300 ms (`6b776153c`) it would be seized at the second. In the benchmark's `cascade 0.5 ms=2`, that made 6.6% more seizures in the crash, with no change in time, and left the fund with $47.23 million where it had 47.19.
+The audit's tests and the money search passed.
+
+**That change is withdrawn,** until one failure is settled. It changes the history of seed 16 of `money_is_conserved_and_events_rebuild_every_account`, and an account's credit is then $3.88 below what the test's model rebuilds.
+The account has added units of two assets whose prices are in doubt as `old`. The likely cause, which was not confirmed, has nothing to do with the wait: a report can be held back as suspect while its price is still
+`old`, since an accepted price is waiting for others. `Pricing::reported_low` then values added units at that report, and no event has announced it. Either an event must, or the model must follow the reports.
