@@ -515,3 +515,16 @@ tests:
           - { labels: '{alertname="TidewaterStandbyBehind", instance="behind"}', value: 1 }
           - { labels: '{alertname="TidewaterStandbyBehind", instance="down"}', value: 1 }
           - { labels: '{alertname="TidewaterStandbyDiverged", instance="wrong"}', value: 1 }
+
+  - name: a short reserve is an alert
+    interval: 5s
+    input_series:
+      - series: tidewater_gate_short{ledger="saltmarsh", asset="SALT", instance="a"}
+        values: 0x4 30x4
+      - series: tidewater_gate_short{ledger="ferrow", asset="FERRO", instance="b"}
+        values: 0x8
+    promql_expr_test:
+      - expr: count by (alertname, asset) (ALERTS{alertstate="firing", asset!=""})
+        eval_time: 40s
+        exp_samples:
+          - { labels: '{alertname="TidewaterReserveShort", asset="SALT"}', value: 1 }

@@ -105,6 +105,12 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} has frozen its link to {{ $labels.peer }}"
           action: "`tidewater doctor` gives the cause. Both ledgers' operators must repair the link."
+      - alert: TidewaterReserveShort
+        expr: max by (ledger, asset) (tidewater_gate_short) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The reserve of {{ $labels.asset }} on {{ $labels.ledger }} is under what is owed"
+          action: "Its redemptions have stopped. Find the cause, and tell the venue's operators."
       - alert: TidewaterBacklogGrowing
         expr: min by (ledger, peer) (tidewater_link_backlog unless on (instance) tidewater_block_age_seconds > 5) > 500000
         for: 1m

@@ -67,7 +67,7 @@ At the end the reserve must be what is owed less the debts that were passed, and
 ## What is left
 
 - **The venue does not know of a short reserve.** It should put that asset in doubt, which needs a link message and a place in statements.
-- `doctor`, metrics and alerts say nothing of a short reserve, parked deposits or a silent signer.
+- Nothing reports a silent signer. `gate_unpaid` shows only that redemptions wait.
 - The certified state lacks the cursor and what is owed, which `backing` needs to compare them with a chain.
 - A signer's commands have no turns of their own at a crowded leader. A transfer has no reference.
 - The vault's signer, its carrier and its guardian. A `call` is not repeated after a restore, so signers must ask for it again.

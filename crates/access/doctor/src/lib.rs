@@ -6,6 +6,7 @@
 mod backing;
 mod caps;
 mod closed;
+mod gate;
 mod ledgers;
 mod links;
 #[cfg(test)]
@@ -82,6 +83,7 @@ pub struct LedgerFacts {
     pub shortfalls: ShortfallPage,
     /// What it waits for, if a restore has closed it.
     pub reopening: Option<Reopening>,
+    pub gate: Option<Box<GateView>>,
     /// At the venue, from version 6.
     pub reporters: Vec<ListedReporter>,
     /// At the venue, the units that frozen links keep from their owners.
@@ -149,6 +151,7 @@ impl Facts {
                 (&self.ledgers[id.index()], &self.deployment.ledgers[id.index()]);
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
             findings.extend(closed::check(self, id));
+            findings.extend(gate::check(ledger));
         }
         findings.extend(self.unlisted_ledgers());
         findings.extend(self.renumbering());
@@ -272,19 +275,21 @@ impl LedgerFacts {
         };
         let is_venue = ledger.id() == LedgerId::VENUE;
         let supply = async { if is_venue { None } else { within(wait, ledger.supply()).await } };
+        let gate = async { if is_venue { None } else { within(wait, ledger.gate()).await } };
         let reporters =
             async { if is_venue { within(wait, ledger.reporters()).await } else { None } };
         let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
         let shortfalls =
             async { if is_venue { within(wait, ledger.shortfalls(None)).await } else { None } };
-        let (overview, (supply, shortfalls), statuses, (keys, reporters), versions) = join5(
-            within(wait, timed),
-            join(supply, shortfalls),
-            ledger.current_statuses(wait),
-            join(keys, reporters),
-            versions,
-        )
-        .await;
+        let (overview, ((supply, gate), shortfalls), statuses, (keys, reporters), versions) =
+            join5(
+                within(wait, timed),
+                join(join(supply, gate), shortfalls),
+                ledger.current_statuses(wait),
+                join(keys, reporters),
+                versions,
+            )
+            .await;
         let is_restored = overview.as_ref().is_some_and(|(it, _)| !it.value.restores.is_empty());
         let reopening = if is_restored { within(wait, ledger.reopening()).await } else { None };
         let mut links = overview.iter().flat_map(|(it, _)| &it.value.links);
@@ -294,6 +299,7 @@ impl LedgerFacts {
             versions,
             unreturned: unreturned.map(|it| it.value).unwrap_or_default(),
             reopening: reopening.and_then(|it| it.value),
+            gate: gate.and_then(|it| it.value),
             link_keys: keys.map(|it| it.value),
             name: ledger.name().to_owned(),
             replicas: statuses

@@ -47,6 +47,7 @@ fn healthy() -> Facts {
             reporters: vec![],
             shortfalls: ShortfallPage::default(),
             reopening: None,
+            gate: None,
             unreturned: vec![],
             link_keys: Some(Box::default()),
             clock_error: Some(Span::millis(100)),

@@ -24,7 +24,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| seen.clone().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (26, 17, 17),
+        (26, 17, 18),
         "{:#?}",
         summary.counts
     );

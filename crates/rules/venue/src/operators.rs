@@ -2,8 +2,8 @@
 
 use ledger::Context;
 use wire::{
-    Asset, Basis, Command, Done, Event, Market, MarketId, MarketStatus, Operation, Outcome, Price,
-    Priced, Rate, Refusal, VenueTerms,
+    Asset, Basis, Command, Done, Event, Market, MarketChange, MarketId, MarketStatus, Operation,
+    Outcome, Price, Priced, Rate, Refusal, VenueTerms,
 };
 
 use crate::Venue;
@@ -46,11 +46,17 @@ impl Venue {
         self.shared.listings.stir();
         let operated = Event::Operated { operation: Box::new(operation.clone()) };
         match operation {
-            Operation::SetMarket { market } => self.set_market(market)?,
+            Operation::SetMarket { market } => {
+                self.change_markets(&[MarketChange::Terms { market: market.clone() }])?
+            }
+            Operation::SetMarkets { changes } => self.change_markets(changes)?,
+            Operation::HaltAll => self.halt_all(),
             Operation::SetAsset { asset } => self.set_asset(asset)?,
             Operation::SetTerms { terms } => self.set_terms(terms)?,
             Operation::ConfirmPrice { of, price } => self.confirm_price(*of, *price)?,
-            Operation::SetMarketStatus { market, status } => self.set_status(*market, *status)?,
+            &Operation::SetMarketStatus { market, status } => {
+                self.change_markets(&[MarketChange::Status { market, status }])?
+            }
             Operation::Delist { market, price } => self.delist(*market, *price)?,
             Operation::SetFundCap { total } => self.set_fund_cap(*total)?,
             Operation::SetFeeTiers { tiers } => {
@@ -72,7 +78,12 @@ impl Venue {
             }
             _ => return Err(Refusal::WrongLedger),
         }
-        context.emit(operated);
+        match operation {
+            Operation::SetMarkets { changes } => context.events.extend(
+                changes.iter().map(|it| Event::Operated { operation: Box::new(it.operation()) }),
+            ),
+            _ => context.emit(operated),
+        }
         match operation {
             Operation::SetAsset { asset } => self.custody().fund_pool_late(context, asset),
             Operation::SetSupplyCap { asset, cap } => self.custody().set_cap(context, *asset, *cap),
@@ -90,20 +101,71 @@ impl Venue {
         Ok(Done::Accepted)
     }
 
-    fn set_market(&mut self, terms: &Market) -> Result<(), Refusal> {
-        terms.check()?;
+    fn change_markets(&mut self, changes: &[MarketChange]) -> Result<(), Refusal> {
+        self.check_market_changes(changes)?;
+        for change in changes {
+            match *change {
+                MarketChange::Terms { ref market } => self.set_market(market),
+                MarketChange::Status { market, status } => {
+                    self.shared.listings[market].status = status
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Judges each as if those before it had run.
+    fn check_market_changes(&self, changes: &[MarketChange]) -> Result<(), Refusal> {
+        let markets = &self.shared.listings.markets;
+        let mut names = Vec::from_iter(markets.iter().map(|it| &it.terms.name));
+        for change in changes {
+            match *change {
+                MarketChange::Terms { market: ref terms } => {
+                    terms.check()?;
+                    check_place(terms.id.index(), &terms.name, names.iter().copied())?;
+                    names.extend((terms.id.index() == names.len()).then_some(&terms.name));
+                    let listed = markets.get(terms.id.index());
+                    Refusal::unless(
+                        listed.is_none_or(|it| {
+                            terms.lot == it.terms.lot || self.books[terms.id].is_empty()
+                        }),
+                        "the lot can change only while the market has no positions or orders",
+                    )?;
+                }
+                MarketChange::Status { market, status } => {
+                    Refusal::unless(
+                        status != MarketStatus::Delisted,
+                        "delisting needs a final price",
+                    )?;
+                    if market.index() >= names.len() {
+                        return Err(Refusal::UnknownMarket { market });
+                    }
+                    if markets
+                        .get(market.index())
+                        .is_some_and(|it| it.status == MarketStatus::Delisted)
+                    {
+                        return Err(Refusal::MarketDelisted);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn halt_all(&mut self) {
+        let markets = self.shared.listings.markets.iter_mut();
+        markets
+            .filter(|it| it.status != MarketStatus::Delisted)
+            .for_each(|it| it.status = MarketStatus::Halted);
+    }
+
+    fn set_market(&mut self, terms: &Market) {
         let markets = &mut self.shared.listings.markets;
-        check_place(terms.id.index(), &terms.name, markets.iter().map(|it| &it.terms.name))?;
         let Some(market) = markets.get_mut(terms.id.index()) else {
             markets.push(MarketState::new(terms));
-            self.grow();
-            return Ok(());
+            return self.grow();
         };
         let book = &mut self.books[terms.id];
-        Refusal::unless(
-            book.is_empty() || terms.lot == market.terms.lot,
-            "the lot can change only while the market has no positions or orders",
-        )?;
         if terms.maintenance_margin != market.terms.maintenance_margin {
             self.traders.queues.watch.suspect_holders(&mut book.holders);
         }
@@ -111,7 +173,6 @@ impl Venue {
         if terms.maintenance_margin > old.maintenance_margin {
             self.shared.waive_liquidation_fees();
         }
-        Ok(())
     }
 
     fn set_asset(&mut self, terms: &Asset) -> Result<(), Refusal> {
@@ -155,12 +216,6 @@ impl Venue {
         };
         let cause = format_args!("no suspect price within a factor of 2 of {price} is being held");
         Refusal::unless(pricing.confirm(price), cause)
-    }
-
-    fn set_status(&mut self, market: MarketId, status: MarketStatus) -> Result<(), Refusal> {
-        Refusal::unless(status != MarketStatus::Delisted, "delisting needs a final price")?;
-        self.listed_market(market)?.status = status;
-        Ok(())
     }
 
     /// The final price becomes the mark in the next block. Until then the market is halted.

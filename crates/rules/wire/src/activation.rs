@@ -132,7 +132,11 @@ impl Operation {
             Self::Activate { version } => version.max(Version::V4),
             Self::ConfirmReplicas { .. } => Version::V4,
             Self::ChargeShortfalls { .. } | Self::AcceptShortfalls { .. } => Version::V5,
-            Self::Reopen { .. } | Self::SetGate { .. } | Self::AssignDeposit { .. } => Version::V6,
+            Self::SetMarkets { .. }
+            | Self::HaltAll
+            | Self::Reopen { .. }
+            | Self::SetGate { .. }
+            | Self::AssignDeposit { .. } => Version::V6,
             Self::SetMarket { .. }
             | Self::SetAsset { .. }
             | Self::SetTerms { .. }

@@ -136,6 +136,8 @@ impl Operation {
             | Self::AcceptShortfalls { .. }
             | Self::Reopen { .. }
             | Self::AssignDeposit { .. }
+            | Self::SetMarkets { .. }
+            | Self::HaltAll
             | Self::ConfirmPrice { .. }
             | Self::Delist { .. }
             | Self::AddLedger { .. }

@@ -293,6 +293,9 @@ impl Action {
             }
             Action::Revoke { orders } => ("orders", orders.len(), REVOCATIONS_MAX),
             Action::ActFor { action, .. } => return action.check_inner(),
+            _ if let Some(Operation::SetMarkets { changes }) = self.operation() => {
+                return check_market_changes(changes);
+            }
             Action::Attest { report } => return report.check(),
             Action::Redeem { to, .. } => return gate::check_destination(to),
             Action::Endorse { purpose, signature, .. } => {

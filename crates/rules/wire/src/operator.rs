@@ -65,6 +65,10 @@ pub enum Operation {
     SetGate { terms: Box<GateTerms>, cursor: Option<u64> },
     /// On a collateral ledger: credit `amount` of a parked deposit.
     AssignDeposit { asset: AssetId, deposit: u64, to: Key, amount: Amount },
+    /// At the venue: list markets, and change their terms or statuses, in order. All happen, or none does.
+    SetMarkets { changes: Vec<MarketChange> },
+    /// At the venue: halt every market that is listed when this runs.
+    HaltAll,
 }
 
 /// One ledger's half of a repair under version 1.

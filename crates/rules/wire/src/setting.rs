@@ -46,11 +46,18 @@ pub enum Setting {
     Gate,
     /// Who gets a parked deposit.
     Parked(AssetId, u64),
+    /// Whether every market has been halted at once.
+    AllMarkets,
 }
 
 impl Operation {
-    pub fn setting(&self) -> Setting {
-        match *self {
+    /// One for each of its parts.
+    fn settings(&self) -> Vec<Setting> {
+        vec![match *self {
+            Self::SetMarkets { ref changes } => {
+                return changes.iter().flat_map(|it| it.operation().settings()).collect();
+            }
+            Self::HaltAll => Setting::AllMarkets,
             Self::SetMarket { ref market } => Setting::MarketTerms(market.id),
             Self::SetMarketStatus { market, .. } | Self::Delist { market, .. } => {
                 Setting::MarketStatus(market)
@@ -80,33 +87,38 @@ impl Operation {
             Self::AddLedger { ledger, .. } | Self::RetireLedger { ledger } => {
                 Setting::Membership(ledger)
             }
-        }
+        }]
     }
 
-    /// Its own setting, and any others that it would undo a change to.
+    /// Its own settings, and any others that it would undo a change to.
     pub fn rests_on(&self) -> Vec<Setting> {
-        match self {
+        let sets_status = |it: &MarketChange| matches!(it, MarketChange::Status { .. });
+        let others = match self {
             Self::RepairLink { repair } => {
-                vec![self.setting(), Setting::Signers, Setting::PeerSigners(repair.peer)]
+                vec![Setting::Signers, Setting::PeerSigners(repair.peer)]
             }
-            _ => vec![self.setting()],
-        }
+            Self::SetMarketStatus { .. } => vec![Setting::AllMarkets],
+            Self::SetMarkets { changes } if changes.iter().any(sets_status) => {
+                vec![Setting::AllMarkets]
+            }
+            _ => vec![],
+        };
+        [self.settings(), others].concat()
     }
 
-    /// Its own setting, and those whose earlier proposals were drawn up on grounds that it removes.
+    /// Its own settings, and those whose earlier proposals were drawn up on grounds that it removes.
     pub fn outdates(&self) -> Vec<Setting> {
-        match self {
-            Self::RepairLink { repair } => {
-                let of_link =
-                    [Setting::Membership(repair.peer), Setting::RepairedKeys(repair.peer)];
-                [[self.setting(), Setting::LinkKeys], of_link].concat()
-            }
-            Self::ReplaceReplica { .. } => {
-                vec![self.setting(), Setting::LinkKeys, Setting::Signers]
-            }
-            Self::RotateKeys { .. } => vec![self.setting(), Setting::Signers],
-            _ => vec![self.setting()],
-        }
+        let others = match self {
+            Self::RepairLink { repair } => vec![
+                Setting::LinkKeys,
+                Setting::Membership(repair.peer),
+                Setting::RepairedKeys(repair.peer),
+            ],
+            Self::ReplaceReplica { .. } => vec![Setting::LinkKeys, Setting::Signers],
+            Self::RotateKeys { .. } => vec![Setting::Signers],
+            _ => vec![],
+        };
+        [self.settings(), others].concat()
     }
 }
 

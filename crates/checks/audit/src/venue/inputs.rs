@@ -189,7 +189,12 @@ impl Venue {
                 if let Operation::ChargeShortfalls { charges } = &**operation {
                     self.repairs.charges.extend(charges);
                 }
-                self.block.operations.push((**operation).clone());
+                match &**operation {
+                    Operation::SetMarkets { changes } => {
+                        self.block.operations.extend(changes.iter().map(MarketChange::operation))
+                    }
+                    whole => self.block.operations.push(whole.clone()),
+                }
             }
             Action::Trade { account, instructions } => {
                 self.agents.check(signer, *account, self.now.stamp, out);
@@ -248,6 +253,9 @@ impl Venue {
         self.fees.operate(operation);
         if *operation == Operation::EndGrace {
             self.stop_awaiting_top_ups();
+        }
+        if *operation == Operation::HaltAll {
+            self.reduce_only.clear();
         }
         if let Operation::SetMarketStatus { market, status } = *operation {
             match status {

@@ -1,6 +1,7 @@
 //! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
 
 mod backing;
+mod batches;
 mod corrections;
 mod crashes;
 mod doctored;

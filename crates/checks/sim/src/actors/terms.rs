@@ -62,7 +62,13 @@ fn change(user: &User) -> Operation {
                 maker_fee: rate(1_000),
                 ..random.pick(&deployment.markets).clone()
             };
-            Operation::SetMarket { market }
+            match market.maintenance_margin.0 % 3 {
+                0 => {
+                    let reopen = MarketChange::Status { market: spare, status: MarketStatus::Open };
+                    Operation::SetMarkets { changes: vec![MarketChange::Terms { market }, reopen] }
+                }
+                _ => Operation::SetMarket { market },
+            }
         }
         7..11 => {
             let founded = random.pick(&deployment.assets);

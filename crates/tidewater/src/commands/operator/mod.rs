@@ -6,6 +6,7 @@ mod changes;
 mod disks;
 mod gate;
 mod links;
+mod markets;
 mod membership;
 mod names;
 mod proposals;

@@ -6,7 +6,9 @@ use risk::{Forecast, Scenario, VenueCopy};
 use serde::Serialize;
 use serde_json::{Value, json};
 use wire::stream::Consistency;
-use wire::{FeeTier, GateTerms, KeySet, LedgerId, Operation, Query, Usd, View};
+use wire::{
+    FeeTier, GateTerms, KeySet, LedgerId, Market, MarketChange, Operation, Query, Usd, View,
+};
 
 use crate::commands::risk::what_if::describe;
 use crate::output::table;
@@ -38,7 +40,7 @@ impl Review {
     pub async fn of(client: &Client, ledger: &Ledger, proposal: &Proposal) -> Self {
         let operation = proposal.operation();
         let query = match operation {
-            Operation::Delist { .. } => Some(Query::Listings),
+            Operation::Delist { .. } | Operation::SetMarkets { .. } => Some(Query::Listings),
             Operation::RotateKeys { .. } => Some(Query::LinkKeys),
             _ => operation.basis_query(ledger.id()),
         };
@@ -132,6 +134,23 @@ fn values(operation: &Operation, view: &View) -> Option<[Value; 2]> {
     Some(match (operation, view) {
         (Operation::SetMarket { market }, View::Listings(listed)) => {
             [json!(listed.markets.get(market.id.index()).map(|it| &it.market)), json!(market)]
+        }
+        // The proposal itself shows the terms of new markets.
+        (Operation::SetMarkets { changes }, View::Listings(listed)) => {
+            let mut both = [json!({}), json!({})];
+            for change in changes {
+                let (MarketChange::Terms { market: Market { id, .. } }
+                | MarketChange::Status { market: id, .. }) = change;
+                let Some(name) = listed.markets.get(id.index()).map(|it| &it.market.name) else {
+                    continue;
+                };
+                for (all, own) in both.iter_mut().zip(values(&change.operation(), view)?) {
+                    for (term, value) in own.as_object()? {
+                        all[format!("{name} {term}")] = value.clone();
+                    }
+                }
+            }
+            both
         }
         (Operation::SetAsset { asset }, View::Listings(listed)) => {
             [json!(listed.assets.get(asset.id.index()).map(|it| &it.asset)), json!(asset)]

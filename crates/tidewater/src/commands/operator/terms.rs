@@ -1,5 +1,7 @@
 //! Proposals about markets, assets, prices and the fund. Each is filled in from the present terms.
 
+use std::path::PathBuf;
+
 use client::{Client, Ledger};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -9,6 +11,7 @@ use wire::*;
 use super::assets;
 use super::catalog::Catalog;
 use super::changes::{require, require_venue};
+use super::markets::Draft;
 use super::names::require_old_order;
 use super::shortfalls::parse_charge;
 use crate::failure::{Failure, Outcome};
@@ -39,9 +42,22 @@ pub enum VenueChange {
         #[arg(value_name = "TERM=VALUE", required = true)]
         terms: Vec<String>,
     },
+    /// At the venue: list, change, halt or reopen up to 256 markets. All of that happens, or none does
+    #[command(after_help = "Example:\n  tidewater operator propose … markets listings.txt")]
+    Markets {
+        /// Each line is a `list-market`, `market`, `halt`, `reduce-only` or `reopen`, with its words
+        file: PathBuf,
+    },
     /// At the venue: stop all fills in a market, and treat its price as missing
     #[command(after_help = "Example:\n  tidewater operator propose … halt DOGE")]
-    Halt(InMarket),
+    Halt {
+        /// The market's name
+        #[arg(required_unless_present = "all")]
+        market: Option<String>,
+        /// Halt every market that is listed when the proposal runs
+        #[arg(long, conflicts_with = "market")]
+        all: bool,
+    },
     /// At the venue: let a market take only orders that reduce a position
     #[command(after_help = "Example:\n  tidewater operator propose … reduce-only DOGE")]
     ReduceOnly(InMarket),
@@ -172,25 +188,20 @@ impl VenueChange {
         require_venue(client, ledger)?;
         let listings = ledger.listings().await?.value;
         let catalog = Catalog::from(listings.clone());
-        let set_market = |market: Market, terms: &[String]| {
-            let market = amend(market, terms)?;
-            require(market.check()).map(|()| Operation::SetMarket { market })
-        };
+        let mut draft = Draft { client, catalog: Catalog::from(listings.clone()) };
         let id = |it: InMarket| catalog.market(&it.market).map(|market| market.id);
-        let set_status =
-            |it, status| id(it).map(|market| Operation::SetMarketStatus { market, status });
         Ok(match self {
-            Self::ListMarket { name, terms } => {
-                require_new(catalog.market(&name).is_err(), &name, "market")?;
-                let market = Market::standard(MarketId(catalog.markets.len() as u16), &name);
-                let markets = catalog.markets.iter().chain([&market]).map(Into::into).collect();
-                require_old_order(client, &Names { markets, assets: vec![] })?;
-                set_market(market, &terms)?
+            Self::ListMarket { name, terms } => draft.list(&name, &terms)?.operation(),
+            Self::Market { name, terms } => draft.amend(&name, &terms)?.operation(),
+            Self::Markets { file } => draft.read(&file)?,
+            Self::Halt { market: None, .. } => Operation::HaltAll,
+            Self::Halt { market: Some(name), .. } => {
+                draft.set_status(&name, MarketStatus::Halted)?.operation()
             }
-            Self::Market { name, terms } => set_market(catalog.market(&name)?.clone(), &terms)?,
-            Self::Halt(market) => set_status(market, MarketStatus::Halted)?,
-            Self::ReduceOnly(market) => set_status(market, MarketStatus::ReduceOnly)?,
-            Self::Reopen(market) => set_status(market, MarketStatus::Open)?,
+            Self::ReduceOnly(it) => {
+                draft.set_status(&it.market, MarketStatus::ReduceOnly)?.operation()
+            }
+            Self::Reopen(it) => draft.set_status(&it.market, MarketStatus::Open)?.operation(),
             Self::Delist { market, price } => Operation::Delist { market: id(market)?, price },
             Self::ConfirmPrice { name, price } => {
                 Operation::ConfirmPrice { of: suspect(&listings, &name)?, price }
@@ -258,7 +269,7 @@ impl AssetChange {
     }
 }
 
-fn require_new(is_new: bool, name: &str, command: &str) -> Outcome {
+pub(super) fn require_new(is_new: bool, name: &str, command: &str) -> Outcome {
     let cause = format_args!("{name} is listed already; propose `{command}` to change its terms");
     require(Refusal::unless(is_new, cause))
 }
@@ -277,7 +288,7 @@ fn suspect(listings: &Listings, name: &str) -> Outcome<Priced> {
 }
 
 /// `value` with each `TERM=VALUE` set. What identifies it cannot be set.
-fn amend<T: Serialize + DeserializeOwned>(value: T, terms: &[String]) -> Outcome<T> {
+pub(super) fn amend<T: Serialize + DeserializeOwned>(value: T, terms: &[String]) -> Outcome<T> {
     let Ok(Value::Object(mut fields)) = serde_json::to_value(&value) else {
         unreachable!("terms are JSON objects")
     };

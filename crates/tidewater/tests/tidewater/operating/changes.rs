@@ -115,6 +115,18 @@ async fn markets_assets_terms_draws_and_operators_change_while_running() {
         ..Market::standard(MarketId(3), "DOGE")
     };
     assert_eq!(listings().await.markets[3].market, doge);
+    convene(&rig, VENUE);
+    let review = run(&rig.shell, market.next(), &[]).await;
+    assert!(review.contains("DOGE band"), "{review}");
+    sign_and_submit(&rig).await.unwrap();
+    let [.., changed, added] = &listings().await.markets[..] else { panic!() };
+    assert_eq!((changed.market.band, added.status), (Rate(40_000), MarketStatus::ReduceOnly));
+    fs::write(rig.shell.path().join("bad.txt"), "halt BTC # first\n\nlist-market ada\n").unwrap();
+    let propose =
+        "operator propose --ledger tidewater --key ann.key --out bad.json markets bad.txt";
+    assert!(
+        rig.shell.fails(propose, 2, "invalid").await.contains("bad.txt:3: ada is listed already")
+    );
 
     let mut asset = runbook("List an asset");
     // The venue's choice of issuer counts for nothing on the asset's own ledger.
@@ -198,6 +210,11 @@ async fn operators_confirm_a_price_and_wind_a_market_down() {
     becomes(Some(Doubt::Suspect { reported: Price::whole(9) }), async || sol().await.doubt).await;
     enact(&rig, VENUE, runbook("Confirm a price").next(), &[]).await;
     becomes(Some(Price::whole(9)), async || sol().await.mark).await;
+    let halt_all =
+        "tidewater operator propose --ledger tidewater --key ann.key --out change.json halt --all";
+    enact(&rig, VENUE, halt_all, &[]).await;
+    let statuses = Vec::from_iter(listings().await.markets.iter().map(|it| it.status));
+    assert_eq!(statuses, [MarketStatus::Delisted, MarketStatus::Halted, MarketStatus::Halted]);
     rig.finish().await;
 }
 

@@ -49,6 +49,7 @@ async fn a_payout_that_was_redeemed_in_lost_blocks_is_not_paid_again() {
     let attest = manual("Write a bridge").next();
     run(shell, attest, &variables).await;
     assert!(attempt(shell, attest, &variables).await.unwrap_err().contains("[cursor_moved]"));
+    assert!(findings(shell, "").await.contains(&"deposits_parked".to_owned()));
     enact(&rig, SALTMARSH, manual("Assign a parked deposit").next(), &variables).await;
     let shown = run(shell, manual("Redeem").next(), &variables).await;
     assert!(shown.contains("redemption 1: 250 SALT to account 7"), "{shown}");
@@ -56,6 +57,15 @@ async fn a_payout_that_was_redeemed_in_lost_blocks_is_not_paid_again() {
     fs::write(shell.path().join("slot.json"), slot).unwrap();
     shell.text("gate endorse slot.json c0ffee --ledger saltmarsh --key signer.key").await;
     run_bridge(&rig, &signer, &mut outside).await;
+
+    let gate = rig.ledger(SALTMARSH).gate().await.unwrap().value.unwrap();
+    for short in [5, 0] {
+        let held = outside.held[&SALT] - Amount::whole(short);
+        let reserves = vec![GateReserve { asset: SALT, held, payable: None }];
+        let report = GateReport { reserves, ..gate.next_report() };
+        rig.ledger(SALTMARSH).attest(&signer, report).await.unwrap();
+        assert_eq!(findings(shell, "").await.contains(&"reserve_short".to_owned()), short > 0);
+    }
 
     let lien = winner.lock(SALT, Amount::whole(825), Span::hours(24)).await.unwrap().id;
     becomes(Amount::whole(825), || claimed(&winner)).await;

@@ -1,0 +1,40 @@
+//! A gate whose reserve is short, or that has deposits for its operators to assign.
+
+use wire::{Amount, GateBooks};
+
+use super::{Finding, LedgerFacts, listed};
+
+pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
+    // Until it has recovered, a restored gate has yet to burn what is short.
+    let Some(gate) = ledger.gate.as_ref().filter(|it| !it.progress.phase.is_recovering()) else {
+        return vec![];
+    };
+    let units = |read: &dyn Fn(&GateBooks) -> Option<Amount>| {
+        let in_words = |books: &GateBooks| {
+            let held = ledger.supplies.iter().flatten().find(|it| it.asset.id == books.asset);
+            let name = held.map_or(format!("of asset {}", books.asset), |it| it.asset.name.clone());
+            read(books).filter(|it| *it > Amount::ZERO).map(|amount| format!("{amount} {name}"))
+        };
+        listed(&Vec::from_iter(gate.books.iter().filter_map(in_words)))
+    };
+    let name = &ledger.name;
+    let short = units(&|it| Some(it.short())).map(|units| {
+        Finding::error(
+            "reserve_short",
+            format!("the reserve of {name} is short of {units}, so that is not redeemed"),
+            "find the cause, and burn the difference with `tidewater gate cover`; meanwhile have \
+             the venue's operators lower the asset's supply cap",
+        )
+    });
+    let is_dust = |it: &GateBooks| gate.terms.of(it.asset).is_some_and(|of| it.parked < of.minimum);
+    let parked = units(&|it| (!is_dust(it)).then_some(it.parked)).map(|units| {
+        Finding::warning(
+            "deposits_parked",
+            format!("{name} could not credit deposits of {units}"),
+            format!(
+                "list them with `tidewater gate backlog --ledger {name}`, and propose `assign`"
+            ),
+        )
+    });
+    short.into_iter().chain(parked).collect()
+}
