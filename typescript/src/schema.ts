@@ -3029,6 +3029,17 @@ export interface components {
             /** @description Prices are multiples of this. `tick` × `lot` is a whole number of micro-dollars. */
             tick: components["schemas"]["Price"];
         };
+        /** @description One part of an [`Operation::SetMarkets`]. */
+        MarketChange: {
+            market: components["schemas"]["Market"];
+            /** @enum {string} */
+            type: "terms";
+        } | {
+            market: components["schemas"]["MarketId"];
+            status: components["schemas"]["MarketStatus"];
+            /** @enum {string} */
+            type: "status";
+        };
         /** @description One position, at its mark. */
         MarketFigures: {
             maintenance_margin: components["schemas"]["Rate"];
@@ -3348,6 +3359,13 @@ export interface components {
             to: components["schemas"]["Key"];
             /** @enum {string} */
             type: "assign_deposit";
+        } | {
+            changes: components["schemas"]["MarketChange"][];
+            /** @enum {string} */
+            type: "set_markets";
+        } | {
+            /** @enum {string} */
+            type: "halt_all";
         };
         /**
          * @description Why an open order changed.
@@ -5367,6 +5385,7 @@ export type ListedReporter = components['schemas']['ListedReporter'];
 export type Listings = components['schemas']['Listings'];
 export type Margin = components['schemas']['Margin'];
 export type Market = components['schemas']['Market'];
+export type MarketChange = components['schemas']['MarketChange'];
 export type MarketFigures = components['schemas']['MarketFigures'];
 export type MarketId = components['schemas']['MarketId'];
 export type MarketName = components['schemas']['MarketName'];
