@@ -64,9 +64,25 @@ The cost is that the pool may lack the units, as when the seizure behind the pay
 A property test runs random histories against a model of the outside, with late and failed payments and with restores, even to backups of abandoned histories. `GATE_SEEDS` sets how many.
 At the end the reserve must be what is owed less the debts that were passed, and no redemption may have been paid twice. The simulator has the same outside, with the real venue.
 
+| Run | Result |
+| --- | --- |
+| 3,000 random histories of 200 steps | All balanced |
+| 45 simulator seeds, picked so that their first restore is of the gate's ledger | All passed, with 84 restores and 468 redemptions. Nine ended with a short reserve, which was then covered |
+| Nine rules taken out, one at a time | Each failed one to six tests |
+
+Few ordinary seeds restore the gate's ledger: about one in a hundred. The first random histories left no debt at all, until an owner redeemed all that another had just sent it.
+
+**Locks cost the same.** Callgrind counted the instructions in `Ledger::apply` for 100 blocks of ten locks. Only `collateral` differed between the builds. `cascade` was not timed.
+
+| Rules | Instructions for each lock |
+| --- | --- |
+| Before the gate | 32,171 |
+| With no gate set | 32,159 |
+| With a gate set | 32,179 |
+
 ## What is left
 
-- **The venue does not know of a short reserve.** It should put that asset in doubt, which needs a link message and a place in statements.
+- **The venue does not know of a short reserve.** Build this first: it should put that asset in doubt. That needs a link message, a place in statements, a new cause of doubt that no price report ends, and the audit's side of each.
 - Nothing reports a silent signer. `gate_unpaid` shows only that redemptions wait.
 - The certified state lacks the cursor and what is owed, which `backing` needs to compare them with a chain.
 - A signer's commands have no turns of their own at a crowded leader. A transfer has no reference.
