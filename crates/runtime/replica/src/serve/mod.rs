@@ -10,7 +10,6 @@ mod listener;
 mod log;
 mod reads;
 pub mod records;
-mod revocations;
 mod server;
 mod servers;
 mod session;
@@ -45,7 +44,6 @@ pub struct Services {
     pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
-    pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
 }
 
