@@ -54,6 +54,22 @@ impl Folder for Slowed<dyn Folder> {
         self.0.list()
     }
 
+    fn subfolders(&self) -> io::Result<Vec<String>> {
+        self.0.subfolders()
+    }
+
+    fn remove_subfolder(&self, name: &str) -> io::Result<()> {
+        self.0.remove_subfolder(name)
+    }
+
+    fn link(&self, name: &str, target: &str) -> io::Result<()> {
+        self.0.link(name, target)
+    }
+
+    fn read_link(&self, name: &str) -> io::Result<String> {
+        self.0.read_link(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.0.rename(from, to)
     }
@@ -87,6 +103,10 @@ impl File for Slowed<dyn File> {
 
     fn size(&self) -> io::Result<u64> {
         self.0.size()
+    }
+
+    fn start_writeback(&self, offset: u64, length: u64) {
+        self.0.start_writeback(offset, length);
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {

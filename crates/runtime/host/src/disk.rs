@@ -42,6 +42,18 @@ pub trait Folder: Send + Sync + 'static {
 
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// The names of the folders in this one, sorted.
+    fn subfolders(&self) -> io::Result<Vec<String>>;
+
+    /// Removes one of them, with all that it holds.
+    fn remove_subfolder(&self, name: &str) -> io::Result<()>;
+
+    /// Creates a symbolic link, which is listed, renamed and removed as a file is.
+    fn link(&self, name: &str, target: &str) -> io::Result<()>;
+
+    /// The target of a symbolic link.
+    fn read_link(&self, name: &str) -> io::Result<String>;
+
     /// Makes earlier creations, renames and removals durable.
     fn sync(&self) -> io::Result<()>;
 
@@ -100,6 +112,9 @@ pub trait File: Send + Sync + 'static {
 
     /// Makes the contents and size durable. After a failure nothing is known about either.
     fn sync(&self) -> io::Result<()>;
+
+    /// Starts writing these bytes to the disk, and does not wait. Only [`sync`](Self::sync) makes them durable.
+    fn start_writeback(&self, _offset: u64, _length: u64) {}
 
     /// Forgets any cached copy of the synced bytes, so that the next read shows what the disk has.
     fn evict(&self) -> io::Result<()> {

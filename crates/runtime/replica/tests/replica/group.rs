@@ -1,12 +1,12 @@
-//! One ledger's five replicas, each on a simulated machine.
+//! One ledger's five replicas and two observers, each on a simulated machine.
 
 use std::sync::{Arc, Mutex};
 
 use client::{Client, Connection, Overflow, Subscription};
-use fixtures::{deployment, key};
+use fixtures::{deployment, key, with_observers};
 use host::Host;
 use host::simulated::{Machine, World};
-use tidewater_replica::{Config, Error, KeyRing, Options, found, run};
+use tidewater_replica::{Config, Error, KeyRing, Options, found, observer, run};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use wire::stream::{Consistency, Request, Response};
@@ -35,9 +35,16 @@ pub struct Seat {
     pub running: Option<Running>,
 }
 
+pub struct Observer {
+    pub machine: Machine,
+    pub config: observer::Config,
+    pub running: Option<JoinHandle<Error>>,
+}
+
 pub struct Group {
     pub world: World,
     pub seats: Vec<Seat>,
+    pub observers: Vec<Observer>,
     /// The clients' machine.
     pub host: Host,
     pub client: client::Ledger,
@@ -78,6 +85,26 @@ impl Seat {
     }
 }
 
+impl Observer {
+    pub fn start(&mut self) {
+        self.start_on(self.machine.start());
+    }
+
+    pub fn start_on(&mut self, host: Host) {
+        self.running = Some(tokio::spawn(observer::run::<Notebook>(host, self.config.clone())));
+    }
+
+    pub fn power_off(&mut self) {
+        self.machine.power_off();
+        self.running.take().into_iter().for_each(|task| task.abort());
+    }
+
+    pub fn kill(&mut self) {
+        self.machine.kill();
+        self.running.take().into_iter().for_each(|task| task.abort());
+    }
+}
+
 impl Group {
     /// A collateral ledger by itself.
     pub async fn home() -> Self {
@@ -85,7 +112,7 @@ impl Group {
     }
 
     pub async fn start(world: &World, ledger: LedgerId, options: Options) -> Self {
-        let deployment = Arc::new(deployment(1));
+        let deployment = Arc::new(with_observers(deployment(1)));
         let mut seats = vec![];
         for seat in 0..KEYS {
             let ring = Arc::new(Ring(Mutex::new(vec![key("link", ledger, seat)])));
@@ -105,9 +132,18 @@ impl Group {
             seats.push(Seat { machine, config, ring, running: None });
         }
         seats.iter_mut().for_each(Seat::start);
+        let observer = |index| {
+            let (deployment, identity) = (deployment.clone(), fixtures::observer(ledger, index).0);
+            let folder = "data".into();
+            let config = observer::Config { deployment, ledger, identity, folder, options };
+            let machine = world.machine(&format!("ledger{ledger}-observer-{index}"));
+            Observer { machine, config, running: None }
+        };
+        let mut observers = Vec::from_iter((0..OBSERVERS_MIN).map(observer));
+        observers.iter_mut().for_each(Observer::start);
         let host = world.machine(&format!("clients of {ledger}")).start();
         let client = Client::new(host.clone(), deployment).ledger(ledger).unwrap().clone();
-        let group = Self { world: world.clone(), seats, host, client };
+        let group = Self { world: world.clone(), seats, observers, host, client };
         for seat in 0..KEYS {
             group.serving(seat).await;
         }
@@ -116,6 +152,38 @@ impl Group {
 
     pub async fn connect(&self, seat: usize) -> Connection {
         until("a replica listens", async || self.try_connect(seat).await).await
+    }
+
+    /// A connection to an observer, once it has executed all that the ledger has now.
+    pub async fn observer(&self, index: usize) -> Connection {
+        let (config, now) =
+            (&self.observers[index].config, self.client.overview().await.unwrap().at);
+        let endpoint = (&fixtures::observer(config.ledger, index).1).into();
+        let caught_up = async || {
+            let opening =
+                Connection::open(&self.host, &endpoint, config.deployment.id, config.ledger);
+            let connection = opening.await.ok()?;
+            let Response::Status(status) = connection.call(&Request::Status).await? else {
+                panic!()
+            };
+            (status.role == Role::Follower && status.executed.stamp >= now.stamp)
+                .then_some(connection)
+        };
+        until("an observer has caught up", caught_up).await
+    }
+
+    /// What an observer answers, once it has caught up, to a request for the records after a block.
+    pub async fn first_record(&self, index: usize, after: u64) -> Result<Record, Refusal> {
+        match next(&mut self.observe(index, Request::Records { after }).await).await {
+            Response::Record(bytes) => Ok(decode(&bytes).unwrap()),
+            Response::Refused(refusal) => Err(refusal),
+            other => panic!("{other:?} is not a record"),
+        }
+    }
+
+    /// Sends it a `request` once it has caught up.
+    pub async fn observe(&self, index: usize, request: Request) -> Subscription {
+        self.observer(index).await.subscribe(0, &request, Overflow::Wait)
     }
 
     async fn try_connect(&self, seat: usize) -> Option<Connection> {
@@ -217,8 +285,12 @@ impl Group {
 
     /// The status code and body of an HTTP request to a replica's metrics address.
     pub async fn get(&self, seat: usize, path: &str) -> (u16, String) {
+        self.get_from(&seat.to_string(), path).await
+    }
+
+    async fn get_from(&self, server: &str, path: &str) -> (u16, String) {
         use tokio::io::{AsyncReadExt, AsyncWriteExt};
-        let address = format!("ledger{}-{seat}:3", self.client.id());
+        let address = format!("ledger{}-{server}:3", self.client.id());
         let mut stream = self.host.net.connect(&address).await.unwrap();
         stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
         let mut response = String::new();
@@ -228,7 +300,15 @@ impl Group {
     }
 
     pub async fn metric(&self, seat: usize, name: &str) -> f64 {
-        let (_, text) = self.get(seat, "/metrics").await;
+        self.metric_of(&seat.to_string(), name).await
+    }
+
+    pub async fn observer_metric(&self, index: usize, name: &str) -> f64 {
+        self.metric_of(&format!("observer-{index}"), name).await
+    }
+
+    async fn metric_of(&self, server: &str, name: &str) -> f64 {
+        let (_, text) = self.get_from(server, "/metrics").await;
         let value = text.lines().find_map(|line| line.strip_prefix(&format!("tidewater_{name} ")));
         value.map_or(0.0, |value| value.parse().unwrap())
     }
