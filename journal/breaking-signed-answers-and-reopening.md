@@ -9,10 +9,9 @@ An independent test of [signed answers](signed-answers.md) and of [closing a res
 | A command's result rests on a signature | CCXT's `edit_order` returned the gateway's report of the order. A resting order came back as cancelled, under another id | The report is used only if it agrees with the signed edit and its signed result |
 | After CCXT's `RequestTimeout`, the order cannot run | The wait followed the gateway's clock, which may be 5 s ahead. A proxy added 4.8 s, held the order, and placed it after the error | The wait also follows this machine's clock, by up to `clock_skew_max` |
 | A gateway can only delay or drop a read | A read with no `text` and no `path` ended a Node process, by an unhandled rejection | It is a `FalseAnswer` |
-| A command that lost blocks refused never runs | The lost blocks' clocks were 130 s ahead, and the restored replicas' were right. A refused order ran 70 s after the reopening | Open |
+| A command that lost blocks refused never runs | The lost blocks' clocks were 130 s ahead, and the restored replicas' were right. A refused order ran 70 s after the reopening | A client that sees such a clock [names the term](closed-until-reopened.md#clocks-that-were-ahead) |
 
 The last needs clocks that were ahead by more than the time between the refusal and the restore. The restored ledger cannot know the lost stamps, so no wait cures it.
-Commands would have to name the last restore, as proposals do, which is a new signed format.
 
 ## What held: answers
 

@@ -36,6 +36,20 @@ The ledger's frame has one flag. A restore sets it, and only the operators' `Reo
 **Backups from before version 6** must replay and go on under their own rules, so they cannot be closed by the restore. Activating version 6 closes a ledger that is still held, or whose waits have not passed.
 The second condition matters because the bar on transfers would otherwise end early. The operators' commands refuse to repair or suspend a link of a held ledger until then. The ledger itself does not, so the commands of 0.4.0 can still open it the old way.
 
+## Clocks that were ahead
+
+If the lost blocks' clocks were ahead, their commands have deadlines beyond the wait. The restored ledger cannot know how far, so the command must say which history it is for.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer | Any wait is too short for some clock |
+| Move the restored ledger's clock far ahead | It would misdate every later record, and end every approval and order that has an expiry |
+| Take the lost clock from the peers' last checkpoints | It misses clocks that went wrong while the links were down, and the wait could be a year |
+| After a restore, every command must name it | That shuts out every released client for good. Each new one needs one more read before its first command |
+| A client that sees the clock ahead of its own names a term in its request id | **Chosen.** All three clients already make a signed read in just that case, and it has the term. No format changes, and nothing changes while clocks agree |
+
+It does not help a released client, or one whose own clock is as far ahead. A Rust client of the replicas now makes that read too. One that has only a certified state to prove the clock has no term to name.
+
 ## What it costs
 
 - One more proposal. A scripted failover took 25 to 33 s, and now takes until 60 s after the restored replicas' first block.

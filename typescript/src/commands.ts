@@ -1,7 +1,7 @@
 /** Signs commands, has them sent in the order of their calls, and has their outcomes decided. */
 
 import { opensRisk } from "./actions.js";
-import { Clocks } from "./clocks.js";
+import { Clocks, namingTerm } from "./clocks.js";
 import { type Directory, invalid } from "./directory.js";
 import { Refused } from "./errors.js";
 import type { Gateways } from "./gateways.js";
@@ -64,12 +64,12 @@ export class Commands {
     // The caller may change its own object while this call waits.
     const action = structuredClone(given);
     await this.directory.check(ledger, action);
-    const deadline = await this.#clocks.stampAt(ledger, expires);
+    const { stamp: deadline, term } = await this.#clocks.stampAt(ledger, expires);
     return this.key.sign({
       deployment: this.reads.deployment.id,
       ledger,
       signer: this.key.publicKey,
-      request: await newRequest(deadline, start),
+      request: namingTerm(await newRequest(deadline, start), term),
       deadline,
       action,
     });

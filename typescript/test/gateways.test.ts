@@ -83,6 +83,7 @@ test("a clock that is ahead is believed only under a replica's signature", async
   assert.deepEqual(gateway.commands, []);
   gateway.signedStamp = Date.now() * 1e3 + 3_600e6;
   assert.equal((await client.order(ORDER)).type, "placed");
+  assert.match(gateway.commands[0]!.request, /^.{16}7465726d00000001$/, "it names term 1");
 });
 
 test("no id is signed for another name than was meant", async (context) => {

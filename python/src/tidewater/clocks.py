@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from nacl.exceptions import CryptoError
@@ -16,7 +16,7 @@ from .proofs.reads import ProvenReads
 from .reads import Reads
 from .transport import Transport
 from .uptime import time_asleep, uptime
-from .values import unsigned
+from .values import Json, unsigned
 
 KEPT_SECONDS = 5.0
 SLEEP_SECONDS_MIN = 0.5
@@ -28,6 +28,14 @@ _NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, 
 class Reading:
     stamp: int
     taken: float
+    term: int | None = None
+    """The ledger's term under a replica's signature, if its clock is ahead of this machine's."""
+
+    def named_in(self, request: str) -> str:
+        """The same id, which the ledger refuses after any later restore."""
+        if self.term is None:
+            return request
+        return f"{request[:16]}{b'term'.hex()}{min(self.term, 2**32 - 1):08x}"
 
     def stamp_at(self, moment: float) -> int:
         """The ledger's clock at a `uptime()` of this machine's."""
@@ -41,7 +49,9 @@ class Clocks:
         """There are no `reads` without the keys to check them."""
         self._transport, self._skew_max = transport, skew_max
         # A certified state serves where a trusted gateway is too old to bring signed reads.
-        self._signed_stamps: list[Callable[[int], Awaitable[int]]] = [proofs.stamp]
+        self._signed_stamps: list[Callable[[int], Awaitable[Reading]]] = [
+            partial(_certified_stamp, proofs)
+        ]
         if reads:
             self._signed_stamps.insert(0, partial(_signed_stamp, reads))
         self._proven: dict[int, Reading] = {}
@@ -66,6 +76,7 @@ class Clocks:
 
     def forget(self) -> None:
         self._readings.clear()
+        self._proven = {ledger: it for ledger, it in self._proven.items() if it.term is None}
 
     async def _read(self, ledger: int) -> None:
         path = f"/v1/ledgers/{ledger}/clock"
@@ -75,17 +86,17 @@ class Clocks:
             if time_asleep() - slept < SLEEP_SECONDS_MIN:
                 break
         reading = Reading(stamp, uptime())
-        await self._check(ledger, reading)
-        self._readings[ledger] = reading
+        self._readings[ledger] = replace(reading, term=await self._check(ledger, reading))
 
-    async def _check(self, ledger: int, reading: Reading) -> None:
+    async def _check(self, ledger: int, reading: Reading) -> int | None:
         """With a late deadline, a gateway could hold a command until a time that suits it.
 
-        A ledger's stamps never fall, so one whose clocks were once ahead stays ahead.
+        A ledger's stamps never fall, so one whose clocks were once ahead stays ahead. Returns the
+        term that was signed with such a clock.
         """
         ahead = reading.stamp - time.time_ns() // 1_000
         if self._skew_max is None or ahead <= self._skew_max:
-            return
+            return None
         untried, least = iter(self._signed_stamps), reading.stamp - self._skew_max
         while not (it := self._proven.get(ledger)) or it.stamp_at(reading.taken) < least:
             if (source := next(untried, None)) is None:
@@ -95,9 +106,16 @@ class Clocks:
                     " raise `clock_skew_max` if that is true"
                 )
             with suppress(*_NO_PROOF):
-                stamp = await asyncio.wait_for(source(ledger), ANSWER_SECONDS)
-                self._proven[ledger] = Reading(stamp, uptime())
+                self._proven[ledger] = await asyncio.wait_for(source(ledger), ANSWER_SECONDS)
+        return it.term
 
 
-async def _signed_stamp(reads: Reads, ledger: int) -> int:
-    return await reads.signed(ledger, {"type": "versions"}, lambda it: unsigned(it["at"]["stamp"]))
+async def _signed_stamp(reads: Reads, ledger: int) -> Reading:
+    def reading(answer: Json) -> Reading:
+        return Reading(unsigned(answer["at"]["stamp"]), uptime(), unsigned(answer["at"]["term"]))
+
+    return await reads.signed(ledger, {"type": "versions"}, reading)
+
+
+async def _certified_stamp(proofs: ProvenReads, ledger: int) -> Reading:
+    return Reading(await proofs.stamp(ledger), uptime())

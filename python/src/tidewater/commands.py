@@ -79,7 +79,7 @@ class Commands:
             "deployment": deployment,
             "ledger": ledger,
             "signer": self._key.public,
-            "request": new_request(deadline, number),
+            "request": clock.named_in(new_request(deadline, number)),
             "deadline": deadline,
             "action": action,
         }

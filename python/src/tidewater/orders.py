@@ -19,7 +19,7 @@ Kind = Literal["limit", "immediate_or_cancel", "post_only"]
 
 MARKET_SLIPPAGE = "0.01"
 STOP_SLIPPAGE = "1"
-"""Leaves only the market's band, which also limits a liquidation. A tighter stop could lose to one."""
+"""Leaves only the market's band, as a liquidation does. A tighter stop could lose to one."""
 
 
 def place(

@@ -26,6 +26,8 @@ impl Called {
 pub(crate) struct LedgerClock {
     own: Arc<dyn host::Clock>,
     reading: Mutex<Option<Reading>>,
+    /// The last that a replica gave with a reading.
+    term: Mutex<Option<u64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +40,7 @@ struct Reading {
 
 impl LedgerClock {
     pub fn new(own: Arc<dyn host::Clock>) -> Self {
-        Self { own, reading: Mutex::default() }
+        Self { own, reading: Mutex::default(), term: Mutex::default() }
     }
 
     /// `None` before the first reading.
@@ -49,6 +51,14 @@ impl LedgerClock {
     pub fn set(&self, stamp: Stamp) {
         let taken_at = self.own.boot_micros();
         *self.reading.lock() = Some(Reading { stamp, taken_at, is_doubted: false });
+    }
+
+    pub fn term(&self) -> Option<u64> {
+        *self.term.lock()
+    }
+
+    pub fn set_term(&self, term: u64) {
+        *self.term.lock() = Some(term);
     }
 
     /// The ledger has refused a deadline, so its clock may have jumped.

@@ -45,6 +45,18 @@ impl Closed {
         // That also closes a ledger which activates version 6 just after a restore.
         self.is_closed |= record.block.version >= Version::V6 && now <= self.old_deadlines;
 
+        for (signed, done) in accepted.iter().filter(|_| record.block.version >= Version::V6) {
+            let Command { signer, request, action, .. } = &signed.command;
+            let is_old =
+                request.named_term().is_some_and(|it| Restore::is_between(it, record.term));
+            let may_run = !is_old || self.old_deadlines == Stamp(0) || may_run(action, done, false);
+            require!(
+                out,
+                may_run,
+                RanLate,
+                "request {request} of {signer} ran after a later restore"
+            );
+        }
         for (signed, done) in accepted {
             match signed.command.action.operation() {
                 _ if !self.is_closed => break,

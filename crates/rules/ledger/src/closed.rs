@@ -3,8 +3,8 @@
 
 use link::Link;
 use wire::{
-    Action, COLLATERAL_LEDGERS_MAX, Change, DEADLINE_MAX, LedgerId, Refusal, Reopening, Span,
-    Stamp, Version, WhileClosed,
+    Action, COLLATERAL_LEDGERS_MAX, Change, Command, DEADLINE_MAX, Instruction, LedgerId, Refusal,
+    Reopening, Restore, Span, Stamp, Version, WhileClosed,
 };
 
 use crate::{Context, Ledger, LinkState, Rules};
@@ -37,6 +37,20 @@ impl<R: Rules> Ledger<R> {
                 WhileClosed::Never => false,
             };
         if runs { Ok(()) } else { Err(Refusal::CLOSED) }
+    }
+
+    /// Refuses a command that names a term from before a restore, since lost blocks may have refused it.
+    /// What runs at once on a closed ledger is harmless, unless it is a trade that does more than cancel.
+    pub(crate) fn require_no_restore_since(&self, command: &Command) -> Result<(), Refusal> {
+        let is_outdated = !self.restores.is_empty()
+            && self.version.has(Change::ClosedUntilReopened)
+            && command
+                .request
+                .named_term()
+                .is_some_and(|it| Restore::is_between(it, self.last.term))
+            && (command.action.while_closed() != WhileClosed::Always
+                || !command.action.instructions().iter().all(Instruction::cancels));
+        if is_outdated { Err(Refusal::DeadlinePassed) } else { Ok(()) }
     }
 
     pub(crate) fn reopening(&self) -> Option<Reopening> {

@@ -656,6 +656,7 @@ impl<R: Rules> Ledger<R> {
             Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
             Found::Unseen(request) => request,
         };
+        self.require_no_restore_since(command.command())?;
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         if self.version > Version::V1 {

@@ -207,6 +207,7 @@ impl Ledger {
         let Dialer { deployment, ledger, .. } = self.redialer().dialer();
         let deadline = now.after(self.life_of(&action));
         let request = self.new_request(call, &action, deadline);
+        let request = self.with_term_if_ahead(request, now);
         Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
     }
 

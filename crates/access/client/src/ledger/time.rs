@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use wire::{Span, Stamp};
+use wire::{BlockInfo, RequestId, Span, Stamp};
 
 use super::Ledger;
 use crate::{Error, Result};
@@ -45,15 +45,16 @@ impl Ledger {
         let now = || clock.now().ok_or_else(|| self.unreachable(None));
         let is_believed = self.is_believed(now()?, *lead);
         if !is_believed || clock.is_stale() {
-            let stamp = match self.overview().await {
-                Ok(overview) => overview.at.stamp,
-                Err(error) if is_believed => return Err(error),
+            let BlockInfo { stamp, term, .. } = match self.overview().await {
+                Ok(overview) => overview.at,
+                Err(error) if is_believed || !self.uses_gateway() => return Err(error),
                 Err(_) => {
                     let (ledger, ahead) = (self.0.name.clone(), self.ahead(now()?));
                     return Err(Error::ClockAhead { ledger, ahead });
                 }
             };
             clock.set(stamp);
+            clock.set_term(term);
             *lead = Some(Lead { ahead: self.ahead(stamp), asked_at: Instant::now() });
             return Ok(stamp);
         }
@@ -64,10 +65,18 @@ impl Ledger {
         stamp.since(Stamp(self.redialer().dialer().host.clock.wall_micros()))
     }
 
+    /// A replica is believed too, but a clock that is ahead must be read with its term.
     fn is_believed(&self, now: Stamp, lead: Option<Lead>) -> bool {
-        let confirmed = || Lead::recent(lead).map_or(0, |lead| lead.ahead.0);
-        !self.uses_gateway()
-            || self.ahead(now).0.saturating_sub(confirmed()) <= self.0.options.clock_skew_max.0
+        let lead = if self.uses_gateway() { Lead::recent(lead) } else { lead };
+        let confirmed = lead.map_or(0, |lead| lead.ahead.0);
+        self.ahead(now).0.saturating_sub(confirmed) <= self.0.options.clock_skew_max.0
+    }
+
+    /// Has a `request` name the ledger's term, if its clock is ahead `now`.
+    pub(super) fn with_term_if_ahead(&self, request: RequestId, now: Stamp) -> RequestId {
+        let term = self.redialer().clock().term();
+        let term = term.filter(|_| self.ahead(now) > self.0.options.clock_skew_max);
+        term.map_or(request, |it| request.naming_term(it))
     }
 }
 

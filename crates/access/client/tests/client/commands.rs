@@ -515,6 +515,23 @@ async fn a_gateways_clock_that_is_ahead_is_believed_once_three_replicas_confirm_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_command_names_the_term_only_while_the_ledgers_clock_is_ahead() {
+    for (ahead, term) in [(0, None), (60, Some(1_000_001))] {
+        let replicas = Scripted::start().await;
+        let wall = replicas.world.machine("watch").start().clock.wall_micros();
+        replicas.script().clock = Span(wall + Span::seconds(ahead).0);
+        let own = replicas.script().term;
+        replicas.script().skipped_terms = 1_000_001 - own;
+        for client in
+            [with_gateway(&replicas).venue().clone(), replicas.connect(Options::default())]
+        {
+            let signed = client.sign(&trader(), ACTION).await.unwrap();
+            assert_eq!(signed.command.request.named_term(), term);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replaced_replicas_key_is_not_believed_after_five_minutes() {
     let replicas = Scripted::start().await;
     let venue = with_gateway(&replicas).venue().clone();

@@ -35,15 +35,19 @@ fn assert_stays_refused(transfer: Action) {
     world.at_home(ANN, transfer).unwrap();
 }
 
-/// An open limit: `journal/breaking-signed-answers-and-reopening.md`.
+/// A client that sees such a clock names the ledger's term.
 #[test]
-#[should_panic(expected = "the refused transfer ran")]
 fn a_transfer_that_lost_blocks_refused_never_runs_although_their_clock_was_ahead() {
     let (mut world, mut lost) = (World::new(), World::new());
     lost.lock(ANN, 9_000, DAY).unwrap();
     lost.pass(Span::seconds(120));
     let transfer = Action::Transfer { asset: SALT, to: public(BOB), amount: salt(2_000) };
-    let refused = lasting(lost.home.sign(&secret(ANN), transfer), lost.home.now.stamp);
+    let sign = |world: &mut World| {
+        let mut signed = world.home.sign(&secret(ANN), transfer.clone());
+        signed.command.request = signed.command.request.naming_term(world.home.ledger.last().term);
+        lasting(signed, world.home.now.stamp)
+    };
+    let refused = sign(&mut lost);
     assert_eq!(code(lost.home.submit(refused.clone())), "funds_short");
     world.restore_home(&world.clone());
     world.repair_link(0);
@@ -51,6 +55,33 @@ fn a_transfer_that_lost_blocks_refused_never_runs_although_their_clock_was_ahead
         _ = world.home.operate(world.home.plan_reopening(&[]));
         assert!(world.home.clone().submit(refused.clone()).is_err(), "the refused transfer ran");
         world.pass(Span::seconds(1));
+    }
+    let again = sign(&mut world);
+    world.home.submit(again).unwrap();
+}
+
+#[test]
+fn a_trade_that_names_a_lost_term_runs_only_if_it_just_cancels() {
+    let mut world = World::new();
+    let term = world.venue.ledger.last().term;
+    world.order(ANN, Side::Buy, 1, 99).unwrap();
+    world.restore_venue(&world.clone());
+    world.repair_link(0);
+    for _ in 0..62 {
+        world.pass(Span::seconds(1));
+        world.relay();
+    }
+    world.operate_venue(world.venue.plan_reopening(&[])).unwrap();
+    let kind = OrderKind::PostOnly { price: Price::whole(98) };
+    let place =
+        Instruction::Place { order: NewOrder::new(MarketId(0), Side::Buy, Size::whole(1), kind) };
+    let cancel = Instruction::CancelAll { market: None };
+    for (count, instructions, left) in [(1, vec![cancel, place], 1), (2, vec![cancel], 0)] {
+        let mut signed =
+            world.venue.sign(&secret(ANN), Action::Trade { account: None, instructions });
+        signed.command.request = RequestId([count; 16]).naming_term(term);
+        let outcome = world.venue.submit(signed.command.sign(&secret(ANN)));
+        assert_eq!((outcome.is_ok(), world.risk().open_orders), (left == 0, left));
     }
 }
 
