@@ -80,7 +80,7 @@ def test_a_certified_state_proves_a_clock_only_up_to_its_stamp(cluster, monkeypa
 
 @pytest.mark.parametrize(("ahead", "ending"), [(0, "b" * 16), (3_600, "7465726d00000007")])
 def test_a_request_names_the_signed_term_of_a_clock_that_is_ahead(ahead, ending):
-    now = time.time_ns() // 1_000 + ahead * SECOND
+    now = ahead * SECOND
     at = {"stamp": now, "term": 7}
     signed = SimpleNamespace(signed=AsyncMock(side_effect=lambda _, __, read: read({"at": at})))
     known = clocks.Clocks(SimpleNamespace(json=AsyncMock(return_value=now)), signed, None, SECOND)

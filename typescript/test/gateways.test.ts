@@ -80,7 +80,7 @@ test("a clock that is ahead is believed only under a replica's signature", async
   gateway.aheadSeconds = 3_600;
   const client = await gateway.client(context);
   await assert.rejects(client.order(ORDER), FalseAnswer);
-  assert.deepEqual(gateway.commands, []);
+  assert.equal(gateway.commands.length, 0);
   gateway.signedStamp = Date.now() * 1e3 + 3_600e6;
   assert.equal((await client.order(ORDER)).type, "placed");
   assert.match(gateway.commands[0]!.request, /^.{16}7465726d00000001$/, "it names term 1");
