@@ -19,7 +19,7 @@ impl AccountRef<'_> {
             equity: standing.equity(),
             requirement: exposure.maintenance,
             debt: standing.owes(),
-            credit: standing.credit,
+            credit: standing.credit.accepted,
             cash: self.account.cash,
             cost: positions.cost(),
             unrealised: exposure.unrealised,

@@ -45,6 +45,7 @@ mod state;
 mod stored;
 mod sub_accounts;
 mod trading;
+mod valuation;
 mod venue;
 mod views;
 mod warm;

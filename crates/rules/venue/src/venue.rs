@@ -72,35 +72,17 @@ impl Rules for Venue {
         std::mem::swap(&mut self.events, &mut context.events);
 
         let before = self.conditions();
-        let elapsed = self.advance(context);
-        self.resume(context);
-
-        // Prices first, wherever the reports stand in the block.
-        let reported: Vec<_> = (commands.iter())
-            .filter(|command| command.action.is_report())
-            .map(|command| self.take_report(context, command))
-            .collect();
-        self.update_prices(context);
-        self.custody().set_default_caps(context);
-        self.treasury.lower_minimums(context, &self.shared);
-        self.treasury.refill_outflows(context, &self.shared, elapsed);
-        self.settle(context, elapsed);
-        self.run_task(Task::Samples, |it, budget| it.take_samples(context, inbox, budget));
-        self.accrue_funding(
-            context,
-            if self.was_stopped(context, elapsed) { Span(0) } else { elapsed },
-        );
-        let rechecked = self.recheck(context, before != self.conditions());
-        self.run_task(Task::Breaches, |it, budget| {
-            it.traders.continue_round(context, &it.shared, budget)
-        });
-        self.custody().survey(elapsed);
-
-        // Then top-ups, before anyone is found in breach.
-        self.receive_all(context, inbox);
-        self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
+        let elapsed = self.keep_time(context);
+        let reported = self.set_prices(context, inbox, commands, elapsed);
+        let rechecked = self.find_breaches(context, before != self.conditions(), elapsed);
+        self.take_proofs(context, inbox);
         let outcomes = self.with_chores(context, |it, context| {
-            it.judge_and_trade(context, (inbox, commands), reported, rechecked)
+            it.judge_accounts(context);
+            it.bear_losses(context, rechecked);
+            it.custody().run_home_releases(context, inbox, rechecked);
+            let outcomes = it.run_commands(context, commands, reported);
+            it.tidy_up(context);
+            outcomes
         });
         self.treasury.unreturned.end_block(context);
         self.allowance.end_block(&mut context.work);
@@ -231,15 +213,54 @@ impl Rules for Venue {
     }
 }
 
+/// The phases of a block, in order.
 impl Venue {
-    /// The rest of a block, once prices and claims are up to date.
-    fn judge_and_trade(
+    /// Returns how long it is since the last block.
+    fn keep_time(&mut self, context: &mut Context) -> Span {
+        let elapsed = self.advance(context);
+        self.resume(context);
+        elapsed
+    }
+
+    /// Takes the reports, wherever they stand in the block, and does all else that changes what a
+    /// position or a claim is worth. Returns their outcomes.
+    fn set_prices(
         &mut self,
         context: &mut Context,
-        (inbox, commands): (&[(LedgerId, Message)], &[&Command]),
-        reported: Vec<Outcome>,
-        rechecked: bool,
+        inbox: &[(LedgerId, Message)],
+        commands: &[&Command],
+        elapsed: Span,
     ) -> Vec<Outcome> {
+        let reports = commands.iter().filter(|command| command.action.is_report());
+        let reported = reports.map(|command| self.take_report(context, command)).collect();
+        self.update_prices(context);
+        self.custody().set_default_caps(context);
+        self.treasury.lower_minimums(context, &self.shared);
+        self.treasury.refill_outflows(context, &self.shared, elapsed);
+        self.settle(context, elapsed);
+        self.run_task(Task::Samples, |it, budget| it.take_samples(context, inbox, budget));
+        let open = if self.was_stopped(context, elapsed) { Span(0) } else { elapsed };
+        self.accrue_funding(context, open);
+        reported
+    }
+
+    /// Lists the accounts that those prices may have put in breach. Returns whether it began afresh.
+    fn find_breaches(&mut self, context: &Context, changed: bool, elapsed: Span) -> bool {
+        let rechecked = self.recheck(context, changed);
+        self.run_task(Task::Breaches, |it, budget| {
+            it.traders.continue_round(context, &it.shared, budget)
+        });
+        self.custody().survey(elapsed);
+        rechecked
+    }
+
+    /// Top-ups count before anyone is judged.
+    fn take_proofs(&mut self, context: &mut Context, inbox: &[(LedgerId, Message)]) {
+        self.receive_all(context, inbox);
+        self.run_task(Task::Stages, |it, budget| it.custody().age_claims(context, budget));
+    }
+
+    fn judge_accounts(&mut self, context: &mut Context) {
         self.run_task(Task::Revisits, |it, budget| {
             it.traders.revisit_watched(&it.shared, budget);
             it.traders.renew_margin_calls(&it.shared, budget);
@@ -247,8 +268,10 @@ impl Venue {
         self.review_touched(context);
         self.custody().reckon();
         self.update_shortfalls(context);
+    }
 
-        // Then losses, before any order can fill.
+    /// Losses come before any order can fill.
+    fn bear_losses(&mut self, context: &mut Context, rechecked: bool) {
         self.run_task(Task::Switches, |it, budget| {
             it.traders.fire_switches(context, &it.shared, budget);
             it.exchange().serve_alarms(context, budget);
@@ -263,9 +286,10 @@ impl Venue {
         } else if self.is_sweeping() {
             self.seize_queued(context);
         }
+    }
 
-        self.custody().run_home_releases(context, inbox, rechecked);
-        let outcomes = self.run_commands(context, commands, reported);
+    /// Follows up on what the commands have changed.
+    fn tidy_up(&mut self, context: &mut Context) {
         self.run_task(Task::Cancels, |it, budget| {
             // Neither can starve the other.
             let half = budget.left().div_ceil(2) as u32;
@@ -277,9 +301,10 @@ impl Venue {
         self.custody().drop_lost_proceeds();
         self.custody().close_empty_accounts();
         self.custody().reckon();
-        outcomes
     }
+}
 
+impl Venue {
     /// Moves to the block's stamp and bounds, and returns how long it is since the last block.
     fn advance(&mut self, context: &mut Context) -> Span {
         if self.shared.now == Stamp(0) {

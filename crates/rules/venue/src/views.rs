@@ -95,7 +95,7 @@ impl Venue {
         Margin {
             cash,
             balance: standing.balance,
-            credit: standing.credit - withheld,
+            credit: standing.credit.accepted - withheld,
             equity: staged.shown_equity(&standing) - withheld,
             maintenance: exposure.maintenance,
             initial: exposure.required(),

@@ -8,7 +8,7 @@ use crate::change::Changing;
 use crate::parts::Shared;
 use crate::scopes::AccountRef;
 use crate::state::claims::{Claimed, Place};
-use crate::state::holding::{Holdings, Tally, retally};
+use crate::state::holding::{Holding, Holdings, Tally, retally};
 use crate::state::links::Phase;
 use crate::state::listings::AssetState;
 
@@ -62,13 +62,8 @@ impl Shared {
 impl AccountRef<'_> {
     /// The part of its credit that reads and orders leave out.
     pub(crate) fn withheld_credit(&self) -> Usd {
-        let held = self.account.holdings.iter().map(|it| (self.asset(it), it.live()));
-        held.filter(|(asset, _)| self.shared.withholds_credit(asset.terms.ledger))
-            .map(|(asset, live)| match asset.pricing.in_doubt() {
-                true => asset.credit(live) - self.added_after_fall(asset, live).1,
-                false => asset.credit(live),
-            })
-            .sum()
+        let is_withheld = |it: &&Holding| self.shared.withholds_credit(self.asset(it).terms.ledger);
+        self.account.holdings.iter().filter(is_withheld).map(|it| self.credit_of(it).accepted).sum()
     }
 }
 

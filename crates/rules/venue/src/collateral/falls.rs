@@ -78,14 +78,6 @@ impl AccountRef<'_> {
         self.before_fall(asset).map_or(units, |before| units.min(before))
     }
 
-    /// The part of its `live` claims that it added after a fall, and the credit that this lacks at the
-    /// reported price.
-    pub(crate) fn added_after_fall(&self, asset: &AssetState, live: Amount) -> (Amount, Usd) {
-        let added = live - self.held_before_fall(asset, live);
-        let credit = worth_floor(added, asset.pricing.reported_low(), asset.haircut());
-        (added, asset.credit(added) - credit)
-    }
-
     /// The units of a holding that count as added, or will if a doubt begins before the pause ends.
     #[inline]
     pub(crate) fn added_units(&self, holding: &Holding) -> Amount {
