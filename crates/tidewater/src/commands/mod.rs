@@ -11,6 +11,7 @@ mod history;
 mod init;
 mod load;
 mod maker;
+mod observer;
 mod operator;
 mod oracle;
 mod relay;
@@ -75,6 +76,7 @@ commands! {
     Funding(trader::past::Funding),
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
+    Redeem(trader::gate::Redeem),
     Agent(trader::keys::Agent),
     SubAccount(trader::sub_accounts::SubAccount),
     Statement(trader::history::Statement),
@@ -83,6 +85,7 @@ commands! {
 
     // Serving
     Replica(replica::Replica),
+    Observer(observer::Observer),
     Standby(standby::Standby),
     Relay(relay::Relay),
     Gateway(gateway::Gateway),
@@ -96,6 +99,7 @@ commands! {
     Operator(operator::Operator),
     History(history::History),
     Mint(trader::funds::Mint),
+    Gate(trader::gate::Gate),
     FundPool(trader::funds::FundPool),
 
     // Watching risk
@@ -116,7 +120,8 @@ commands! {
 impl Command {
     /// Whether it serves until it is stopped, with nobody at its terminal.
     pub fn is_server(&self) -> bool {
-        matches!(self, Self::Replica(_) | Self::Standby(_) | Self::Gateway(_) | Self::Oracle(_))
+        matches!(self, Self::Replica(_) | Self::Observer(_) | Self::Standby(_))
+            || matches!(self, Self::Gateway(_) | Self::Oracle(_))
             || matches!(self, Self::Relay(relay) if !relay.once)
             || matches!(self, Self::Keeper(keeper) if keeper.is_server())
     }

@@ -59,6 +59,7 @@ pub struct Notebook {
 impl Notebook {
     fn add(&mut self, context: &mut Context, owner: Key, amount: u64) {
         let slip = amount == CURSED && !CURSE_SPENT.swap(true, Ordering::Relaxed);
+        let slip = slip || SLIPS_NEXT.take();
         let total = self.counters.entry(owner).or_default();
         *total += amount + u64::from(slip);
         context.events.push(counted(owner, *total));
@@ -78,6 +79,8 @@ fn done(action: &Action) -> Done {
 }
 
 thread_local! {
+    /// Whether the next sum on this thread comes out wrong.
+    pub static SLIPS_NEXT: Cell<bool> = const { Cell::new(false) };
     /// How many conversions on this thread have been prepared, and how many were finished unprepared.
     pub static PREPARED: Cell<usize> = const { Cell::new(0) };
     pub static UNPREPARED: Cell<usize> = const { Cell::new(0) };
