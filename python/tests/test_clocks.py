@@ -38,7 +38,7 @@ def transfer(gateway, file, monkeypatch):
     keys = json.dumps(VECTORS["ledgers"][1]["link_keys"])
     file.write_text(FILE.replace('name = "saltmarsh"', f"link_keys = {keys}"))
 
-    gateway.answers["/v1/ledgers/1/versions"] = {"at": {"stamp": 0}}
+    gateway.answers["/v1/ledgers/1/versions"] = {"at": {"stamp": 0, "term": 1}}
 
     def transfer():
         gateway.answers |= {
@@ -151,7 +151,7 @@ def test_a_true_lead_is_believed_on_a_replicas_signature(gateway, transfer, file
             answer = signer.read(*asked, key)
             return answer | {"text": answer["text"].replace(str(signed_stamp), str(said_stamp))}
 
-        gateway.answers["/v1/ledgers/1/versions"] = {"at": {"stamp": signed_stamp}}
+        gateway.answers["/v1/ledgers/1/versions"] = {"at": {"stamp": signed_stamp, "term": 1}}
         gateway.sign_read = sign
         transfer()
 
@@ -160,4 +160,4 @@ def test_a_true_lead_is_believed_on_a_replicas_signature(gateway, transfer, file
         with pytest.raises(FalseAnswer):
             transfer_on_the_word_of(*false)
     transfer_on_the_word_of(replica, now, now)
-    assert len(gateway.commands) == 1
+    assert [it["request"][16:] for it in gateway.commands] == ["7465726d00000001"]

@@ -222,8 +222,8 @@ impl Scripted {
     ) -> Option<Response> {
         let mut script = self.script();
         let now = Stamp(script.clock.0).after(self.world.now().into());
-        let at =
-            BlockInfo { number: script.block + script.term, stamp: now, ..BlockInfo::default() };
+        let (number, term) = (script.block + script.term, script.term + script.skipped_terms);
+        let at = BlockInfo { number, term, stamp: now, ..BlockInfo::default() };
         let (leads, is_cut_off) = (script.leader == Some(seat), script.moods[seat] == Mood::CutOff);
         let lie = script.impostor.clone().filter(|(liar, _)| *liar == seat);
         Some(match request {
@@ -269,10 +269,9 @@ impl Scripted {
             Request::Query { query: Query::Account { .. }, .. } => {
                 Response::View { at, view: View::Account(Box::default()) }
             }
-            Request::Query { query: Query::Margin { .. }, .. } => Response::View {
-                at: BlockInfo { term: script.term + script.skipped_terms, ..at },
-                view: View::Margin(Margin::default()),
-            },
+            Request::Query { query: Query::Margin { .. }, .. } => {
+                Response::View { at, view: View::Margin(Margin::default()) }
+            }
             Request::Query { query: Query::Unacknowledged { .. }, .. } => {
                 Response::View { at, view: View::Unacknowledged(script.unacknowledged.clone()) }
             }
