@@ -112,7 +112,7 @@ impl Chunks {
         Self { name, file, offsets: vec![start], summary: Summary::default() }
     }
 
-    fn end(&self) -> u64 {
+    pub(crate) fn end(&self) -> u64 {
         *self.offsets.last().expect("the first offset is always there")
     }
 
@@ -261,7 +261,7 @@ impl PartWriter {
         Ok(Self { chunks: Chunks::empty(name(number), file, 0), claim, synced: 0 })
     }
 
-    /// Makes `contents` the whole part.
+    /// Ends the part with `contents`.
     pub(crate) fn fill(mut self, contents: Packed) -> Result<Part> {
         for (size, stored) in contents.0 {
             self.push(size, &stored, UNSYNCED_BYTES_MAX)?;
@@ -275,9 +275,13 @@ impl PartWriter {
         self.chunks.file.write_at(start, stored)?;
         self.chunks.offsets.push(end);
         self.chunks.summary.add(size, stored);
-        if end - self.synced >= unsynced_max {
+        self.sync_if_over(unsynced_max)
+    }
+
+    pub(crate) fn sync_if_over(&mut self, unsynced_max: u64) -> Result<()> {
+        if self.chunks.end() - self.synced >= unsynced_max {
             self.chunks.file.sync()?;
-            self.synced = end;
+            self.synced = self.chunks.end();
         }
         Ok(())
     }
