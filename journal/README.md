@@ -8,6 +8,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 ## Margin and money
 
 - [Where the venue's rules needed a decision](venue-rules.md)
+- [Valuing an account in one place](one-valuation.md)
+- [Who had gains when a loss arose](gains-when-a-loss-arises.md)
 - [Finding breaches](finding-breaches.md)
 - [The sweep, prices in doubt and write-downs](sweep.md)
 - [Forced closes by account and by market](losses-by-market.md)
