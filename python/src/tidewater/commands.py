@@ -80,7 +80,7 @@ class Commands:
             "deployment": deployment,
             "ledger": ledger,
             "signer": self._key.public,
-            "request": new_request(number),
+            "request": clock.named_in(new_request(number)),
             "deadline": deadline,
             "action": action,
         }

@@ -208,6 +208,7 @@ impl Ledger {
         let deadline = now.after(self.life_of(&action));
         let random = RequestId(self.host().random.bytes());
         let request = call.map_or(random, |count| random.with_count(count));
+        let request = self.with_term_if_ahead(request, now);
         Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
     }
 
