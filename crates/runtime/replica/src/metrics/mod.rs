@@ -1,7 +1,10 @@
 //! What a replica counts and times. `docs/reference.md` is generated from the help strings.
 
+mod records;
 mod relays;
 mod takings;
+
+use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -11,6 +14,7 @@ use prometheus_client::registry::Registry;
 use strum::{IntoStaticStr, VariantArray};
 use wire::Refusal;
 
+pub use records::Records;
 use relays::Relays;
 pub use takings::{Taken, Takings};
 
@@ -42,6 +46,8 @@ pub struct Metrics {
     stages: Vec<Histogram>,
     refusals: ByCode,
     pub blocks: Counter,
+    pub block_estimated_seconds: Counter<f64, AtomicU64>,
+    pub block_real_seconds: Counter<f64, AtomicU64>,
     block_threads: Counter,
     blocks_alone: ByCode,
     pub commands: Counter,
@@ -55,10 +61,7 @@ pub struct Metrics {
     pub attestations_missed: Counter,
     pub forged_commands: Counter,
     pub connections_cut: Counter,
-    pub record_failures: Counter,
-    pub history_kept_seconds: Gauge,
-    pub summary_bytes: Gauge,
-    pub summary_bytes_max: Gauge,
+    pub records: Records,
     pub connections: Gauge,
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
@@ -90,6 +93,16 @@ impl Metrics {
                 add,
                 "block_threads",
                 "Threads that executed each block, added up over all blocks",
+            ),
+            block_estimated_seconds: metric(
+                add,
+                "block_estimated_seconds",
+                "Time that the blocks which it led were expected to take to execute",
+            ),
+            block_real_seconds: metric(
+                add,
+                "block_real_seconds",
+                "Time that those blocks took. Far less than the estimate means that it sheds too soon",
             ),
             blocks_alone: metric(
                 add,
@@ -140,18 +153,7 @@ impl Metrics {
                 "connections_cut",
                 "Connections ended for reading too slowly, or to make room",
             ),
-            record_failures: metric(add, "record_failures", "Failures to write records"),
-            history_kept_seconds: metric(
-                add,
-                "history_kept_seconds",
-                "About how long a history may be away and still catch up from this replica",
-            ),
-            summary_bytes: metric(add, "summary_bytes", "Summaries of old records, on disk"),
-            summary_bytes_max: metric(
-                add,
-                "summary_bytes_max",
-                "The most disk that summaries may take",
-            ),
+            records: Records::default().registered(add),
             connections: metric(add, "connections", "Open client connections"),
             feeds: metric(add, "feeds", "Open feeds"),
             waiting_bytes: metric(
