@@ -219,6 +219,14 @@ impl Finder {
         (0..KEYS).filter(|seat| statuses[*seat].as_ref().is_some_and(sound)).collect()
     }
 
+    /// A stamp that two replicas have said that they executed, so that one liar cannot raise it.
+    pub fn newest(&self) -> wire::Stamp {
+        let statuses = self.known.statuses.lock();
+        let mut stamps = statuses.each_ref().map(|it| it.as_ref().map(|it| it.executed.stamp));
+        stamps.sort_unstable();
+        stamps[KEYS - 2].unwrap_or_default()
+    }
+
     /// The connection on which `seat` was last surveyed, unless it has ended.
     pub fn connection(&self, seat: usize) -> Option<Connection> {
         self.known.connections.lock()[seat].clone().filter(|it| !it.is_closed())

@@ -1,4 +1,4 @@
-//! Finds a follower whose feeds and records run earlier than those of the one in use.
+//! Finds a follower whose feeds and queries run earlier than those of the one in use.
 //!
 //! Feeds on a follower that lags are never silent, so only a comparison shows it. Each follower is
 //! asked for its mark. The time from that mark's stamp to its arrival is what a feed there would
@@ -33,10 +33,10 @@ const MOVE_TIME_MAX: i128 = 250_000;
 /// A move also delays the feeds that are at its destination, whose owners might then leave in turn.
 const PATIENCE: i128 = 4;
 /// How long the follower in use has to answer.
-const ANSWER_TIME_MAX: Duration = Duration::from_millis(100);
+pub(crate) const ANSWER_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// A new connection's backlog may be only its snapshots or its replay, and is ignored for this long.
-const GRACE_MIN: Duration = Duration::from_secs(2);
+pub(crate) const GRACE_MIN: Duration = Duration::from_secs(2);
 /// It doubles up to this each time that no follower has done better, as when the client's own link is slow.
 const GRACE_MAX: Duration = Duration::from_secs(32);
 
@@ -155,13 +155,11 @@ impl Lead {
 }
 
 /// Waits for a follower that is steadily earlier than the connection `in_use` to `seat`, and that is
-/// worth moving to. Gives its seat, and the moves with this one. Of several, it passes over the
-/// seat that has the `other_copy` of its feeds.
+/// worth moving to. Gives its seat, and the moves with this one.
 pub(crate) async fn earlier_follower(
     finder: &Finder,
     (seat, moves): (usize, Moves),
     in_use: impl Fn() -> Option<Connection>,
-    other_copy: impl Fn() -> Option<usize>,
 ) -> (usize, Moves) {
     let (mut leads, mut last_own) = ([Lead::default(); KEYS], None);
     let move_cost = || MoveCost::of(in_use()?.activity());
@@ -197,7 +195,7 @@ pub(crate) async fn earlier_follower(
         if (0..KEYS).any(|rival| leads[rival].pays_for(move_cost) && able(rival).is_some()) {
             let lateness = std::array::from_fn(|rival| able(rival).map(|it| it.lateness()));
             let own = last_own.expect("a rival has done better").lateness();
-            let earlier = destinations(own, lateness, other_copy());
+            let earlier = destinations(own, lateness);
             let (to, moves) =
                 moves.choose(seat, arrived.elapsed(), &earlier, &finder.host().random);
             tracing::debug!(from = seat, to, "moving to an earlier follower");
@@ -212,20 +210,12 @@ pub(crate) async fn earlier_follower(
 }
 
 /// The rivals that gain at least half as much as the best, so that one which lags almost as badly
-/// is no stop on the way. Joining the `other_copy` comes last, since that must then move too.
-fn destinations(
-    own: i128,
-    lateness: [Option<i128>; KEYS],
-    other_copy: Option<usize>,
-) -> Vec<usize> {
+/// is no stop on the way.
+fn destinations(own: i128, lateness: [Option<i128>; KEYS]) -> Vec<usize> {
     let gains = lateness.map(|it| Some(own - it?));
     let best = gains.into_iter().flatten().max().unwrap_or_default();
     let is_good = |seat: &usize| gains[*seat].is_some_and(|gain| 2 * gain >= best);
-    let mut seats = Vec::from_iter((0..KEYS).filter(is_good));
-    if seats.len() > 1 {
-        seats.retain(|seat| Some(*seat) != other_copy);
-    }
-    seats
+    (0..KEYS).filter(is_good).collect()
 }
 
 /// How far `connection` has got, if a mark is overdue on it and the delay is not this process's own.
@@ -278,11 +268,9 @@ mod tests {
     }
 
     #[test]
-    fn feeds_pass_over_another_slow_follower_and_if_they_can_their_other_copy() {
-        let lateness = [None, None, Some(600), Some(10), Some(90)];
-        assert_eq!(destinations(700, lateness, None), [3, 4]);
-        assert_eq!(destinations(700, lateness, Some(3)), [4]);
-        assert_eq!(destinations(130, [None, None, None, Some(10), Some(90)], Some(3)), [3]);
+    fn feeds_pass_over_another_slow_follower() {
+        assert_eq!(destinations(700, [None, None, Some(600), Some(10), Some(90)]), [3, 4]);
+        assert_eq!(destinations(130, [None, None, None, Some(10), Some(90)]), [3]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Keeps one connection open to whoever serves a ledger: its leader, a follower or a gateway.
+//! Keeps one connection open to whoever serves a ledger: its leader, a follower, a feed server or a gateway.
 
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -15,6 +15,7 @@ use crate::backoff::Backoff;
 use crate::clock::LedgerClock;
 use crate::connection::LACKS_LEDGER;
 use crate::driver::Activity;
+use crate::feed_servers::FeedServers;
 use crate::finder::{DIRECT_RETRY_GAP, Dialer, Finder};
 use crate::lateness::{LAG_MAX, Moves, earlier_follower, lag_max, mark_gap};
 use crate::{Connection, Endpoint, Ledger};
@@ -48,8 +49,6 @@ const DETOUR_TIME: Duration = Duration::from_secs(5);
 
 /// A follower is left once it has been found behind this many times in a row.
 const STRIKES_MAX: u32 = 3;
-/// A spare stays this long after its main connection has joined it, so that both do not move at once.
-const SHARING_TIME: Duration = Duration::from_secs(1);
 
 /// What it dials.
 #[derive(Clone)]
@@ -69,7 +68,7 @@ pub(crate) enum Wanted {
 pub(crate) struct Redialer {
     state: Arc<State>,
     keeper: OnceLock<AbortOnDropHandle<()>>,
-    spare: OnceLock<Ledger>,
+    feeds: OnceLock<Ledger>,
 }
 
 struct State {
@@ -80,12 +79,8 @@ struct State {
     gateway_trouble: Mutex<Option<String>>,
     /// Since when every greeting has been refused because the gateway does not know the ledger.
     lacked_since: watch::Sender<Option<Instant>>,
-    /// The follower that was last chosen.
-    seat: watch::Sender<Option<usize>>,
-    /// That of the main connection, if this is a spare.
-    avoided: OnceLock<watch::Receiver<Option<usize>>>,
-    /// That of the spare, if this is a main connection that has one.
-    spare_seat: OnceLock<watch::Receiver<Option<usize>>>,
+    /// If this prefers a feed server to a follower: the handle that lists them.
+    lister: OnceLock<Ledger>,
 }
 
 impl Redialer {
@@ -97,20 +92,19 @@ impl Redialer {
             connection: watch::Sender::new(None),
             gateway_trouble: Mutex::default(),
             lacked_since: watch::Sender::new(None),
-            seat: watch::Sender::new(None),
-            avoided: OnceLock::new(),
-            spare_seat: OnceLock::new(),
+            lister: OnceLock::new(),
         };
-        Self { state: Arc::new(state), keeper: OnceLock::new(), spare: OnceLock::new() }
+        Self { state: Arc::new(state), keeper: OnceLock::new(), feeds: OnceLock::new() }
     }
 
-    /// If this dials followers, a handle that keeps to another one. `follower` makes it the first time.
-    pub fn spare(&self, follower: impl FnOnce() -> Ledger) -> Option<Ledger> {
-        matches!(self.access(), Access::Replicas(_, Wanted::Follower)).then_some(())?;
-        let spare = self.spare.get_or_init(follower);
-        spare.redialer().state.avoided.get_or_init(|| self.state.seat.subscribe());
-        self.state.spare_seat.get_or_init(|| spare.redialer().state.seat.subscribe());
-        Some(spare.clone())
+    /// The handle on which the feeds of `own`, which has this redialer, are read.
+    pub fn for_feeds(&self, own: &Ledger) -> Ledger {
+        let open = || {
+            let follower = own.follower();
+            follower.redialer().state.lister.get_or_init(|| own.separate());
+            follower
+        };
+        if own.uses_gateway() { own.clone() } else { self.feeds.get_or_init(open).clone() }
     }
 
     pub fn dialer(&self) -> &Dialer {
@@ -179,6 +173,31 @@ impl Redialer {
 
 impl State {
     async fn keep(self: Arc<Self>) {
+        if let (Access::Replicas(finder, _), Some(lister)) = (&self.access, self.lister.get()) {
+            return self.keep_feeds(finder, FeedServers::new(lister, finder)).await;
+        }
+        self.keep_dialing().await
+    }
+
+    /// Stays with a feed server, and turns to a follower only while none keeps up.
+    async fn keep_feeds(&self, finder: &Finder, mut servers: FeedServers<'_>) {
+        loop {
+            finder.survey();
+            let found = match servers.find(u64::MAX).await {
+                Some(found) => found,
+                None => tokio::select! {
+                    found = servers.await_one(|| self.current()) => found,
+                    () = self.keep_dialing() => unreachable!("it never ends"),
+                },
+            };
+            self.hang_up();
+            self.adopt(&found.connection);
+            servers.stay_with(found).await;
+            self.hang_up();
+        }
+    }
+
+    async fn keep_dialing(&self) {
         let mut backoff = Backoff::default();
         loop {
             let began = Instant::now();
@@ -237,37 +256,22 @@ impl State {
             if seats.is_empty() && matches!(wanted, Wanted::Survivor) {
                 seats = finder.keeping_up(Role::Candidate, LAG_MAX);
             }
-            let avoided = self.avoided.get().and_then(|it| *it.borrow());
-            seats.retain(|seat| Some(*seat) != avoided);
             match seats.as_slice() {
                 [] => sleep(survey_gap(began.elapsed(), WAITING_GAP_MAX)).await,
                 seats => break *self.dialer.host.random.pick(seats),
             }
         };
         let activity = || self.current().map(|it| it.activity()).unwrap_or_default();
-        let other_copy = || *self.avoided.get().or(self.spare_seat.get())?.borrow();
         let (in_use, mut moves) = (|| self.current(), Moves::NONE);
         loop {
             let endpoint = finder.endpoints().swap_remove(seat);
-            self.seat.send_replace(Some(seat));
             (seat, moves) = tokio::select! {
-                () = self.crowded_out(seat) => return,
                 () = self.stay_with(&endpoint, finder) => return finder.doubt(seat),
                 () = outpaced(finder, seat, activity) => return,
-                earlier = earlier_follower(finder, (seat, moves), in_use, other_copy) => earlier,
+                earlier = earlier_follower(finder, (seat, moves), in_use) => earlier,
             };
             self.hang_up();
         }
-    }
-
-    /// Returns if this is a spare, and its main connection is at `seat` too.
-    async fn crowded_out(&self, seat: usize) {
-        if let Some(mut avoided) = self.avoided.get().cloned()
-            && avoided.wait_for(|it| *it == Some(seat)).await.is_ok()
-        {
-            return sleep(SHARING_TIME).await;
-        }
-        std::future::pending().await
     }
 
     fn current(&self) -> Option<Connection> {

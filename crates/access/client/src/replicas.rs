@@ -81,6 +81,11 @@ impl Ledger {
         self.redialer().dialer().open(&self.credible_endpoint(seat).await).await
     }
 
+    /// A new connection to one of the ledger's observers or feed servers.
+    pub async fn connect(&self, server: &Endpoint) -> std::io::Result<Connection> {
+        self.redialer().dialer().open(server).await
+    }
+
     /// Where the holder of `seat` is, once it is clear that it has not been replaced.
     pub(crate) async fn credible_endpoint(&self, seat: usize) -> Endpoint {
         if let Access::Replicas(finder, _) = self.redialer().access() {

@@ -2,9 +2,9 @@
 //!
 //! ```text
 //! deployment.toml       public; written last, so that its presence means "founded"
-//! deployment.servers.toml   the observers
+//! deployment.servers.toml   the observers and feed servers
 //! gateway.toml          where the gateway last listened
-//! keys/                 issuers, reporters, operators, and a folder for each replica and observer
+//! keys/                 issuers, reporters, operators, and a folder for each replica and server
 //! data/saltmarsh-0/     a replica's log and snapshots
 //! logs/saltmarsh-0.log
 //! ```
@@ -101,6 +101,7 @@ impl Site {
             Process::Observer(ledger, index) => {
                 format!("{}-observer-{index}", self.ledger_name(ledger))
             }
+            Process::FeedServer(index) => format!("feed-server-{index}"),
             Process::Relay(index) => format!("relay-{index}"),
             Process::Gateway(index) => format!("gateway-{index}"),
             Process::Oracle => "oracle".to_owned(),
@@ -117,7 +118,7 @@ impl Site {
         self.folder.join("logs").join(format!("{}.log", self.name(process)))
     }
 
-    /// The folder with the keys of a replica or an observer.
+    /// The folder with the keys of a replica, an observer or a feed server.
     pub fn keys(&self, process: Process) -> keys::Folder {
         keys::Folder(self.folder.join("keys").join(self.name(process)))
     }

@@ -33,6 +33,8 @@ pub enum Process {
     Replica(LedgerId, ReplicaId),
     /// One of a ledger's observers, by its place in the list.
     Observer(LedgerId, usize),
+    /// One of the venue's feed servers, likewise.
+    FeedServer(usize),
     Relay(usize),
     /// Gateway 0 keeps history and answers what-ifs, and its addresses are [`Site::gateway`].
     Gateway(usize),
@@ -82,7 +84,8 @@ impl Cluster {
         Ok(Self::new(Site::open(folder)?, program, lock(folder)?))
     }
 
-    /// Gives each ledger that has none this many observers, which begin with a replica's records.
+    /// Gives each ledger that has none this many observers, which begin with a replica's records. With
+    /// them, the venue gets feed servers.
     pub fn add_observers(&mut self, count: usize) -> Result<()> {
         self.site.list_observers(count)
     }
@@ -132,19 +135,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts `relays` relays, and every replica and observer, unless one's port is taken. A replica that has
-    /// replaced a founder is left to whoever holds its keys.
+    /// Starts `relays` relays, and every replica, observer and feed server, unless one's port is taken. A
+    /// replica that has replaced a founder is left to whoever holds its keys.
     pub fn start_core(&self, relays: usize) -> Result<()> {
         let listed = self.site.deployment().ledgers.iter().flat_map(|ledger| &ledger.replicas);
         let founders = self.site.replicas().zip(listed).filter(|(_, it)| it.generation == 0);
         let (replicas, listed): (Vec<_>, Vec<_>) = founders.unzip();
-        let observers = self.site.deployment().servers.0.values().flat_map(|it| &it.observers);
+        let servers = self.site.deployment().servers.0.values();
+        let servers = servers.flat_map(|it| it.observers.iter().chain(&it.feed_servers));
         (listed.iter().flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address]))
-            .chain(observers.flat_map(|it| [&it.client_address, &it.metrics_address]))
+            .chain(servers.flat_map(|it| [&it.client_address, &it.metrics_address]))
             .try_for_each(|address| ports::await_free(address))?;
         replicas
             .into_iter()
             .chain(self.site.observers())
+            .chain(self.site.feed_servers())
             .chain((0..relays).map(Process::Relay))
             .try_for_each(|it| self.start(it))
     }
@@ -334,6 +339,10 @@ impl Cluster {
                 option("--keys", &site.keys(process).0);
                 option("--data", &site.data(process));
                 "observer"
+            }
+            Process::FeedServer(_) => {
+                option("--keys", &site.keys(process).0);
+                "feed-server"
             }
             Process::Gateway(index) => {
                 let addresses = self.gateway(index)?;

@@ -11,6 +11,7 @@
 mod audience;
 mod hub;
 pub mod limits;
+mod merge;
 mod opening;
 mod replays;
 mod slices;
@@ -19,6 +20,7 @@ mod window;
 use wire::Refusal;
 
 pub use hub::{Hub, Needs};
+pub use merge::{Merger, Verdict};
 pub use opening::{Answer, Opening, Question};
 pub use slices::Encoder;
 pub use window::{Window, is_old};

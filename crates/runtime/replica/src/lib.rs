@@ -11,6 +11,7 @@
 //! | `execute` | Checks committed blocks again, and executes them on a thread of its own |
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
+//! | `feed_server` | Apart from the replicas: reads every block's events from two, and serves feeds |
 //! | `standby` | At another site: copies a follower's log, and checks it with `execute` |
 //! | `observer` | A standby that also keeps the records, and answers with parts of `serve` |
 //!
@@ -26,6 +27,7 @@ mod connection;
 mod credits;
 mod error;
 mod execute;
+pub mod feed_server;
 mod fingerprint;
 mod lead;
 pub mod limits;

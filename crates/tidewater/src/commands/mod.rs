@@ -6,6 +6,7 @@ mod completions;
 mod demo;
 mod doctor;
 mod drill;
+mod feed_server;
 mod gateway;
 mod history;
 mod init;
@@ -85,6 +86,7 @@ commands! {
     // Serving
     Replica(replica::Replica),
     Observer(observer::Observer),
+    FeedServer(feed_server::FeedServer),
     Standby(standby::Standby),
     Relay(relay::Relay),
     Gateway(gateway::Gateway),
@@ -119,7 +121,7 @@ impl Command {
     /// Whether it serves until it is stopped, with nobody at its terminal.
     pub fn is_server(&self) -> bool {
         matches!(self, Self::Replica(_) | Self::Observer(_) | Self::Standby(_))
-            || matches!(self, Self::Gateway(_) | Self::Oracle(_))
+            || matches!(self, Self::FeedServer(_) | Self::Gateway(_) | Self::Oracle(_))
             || matches!(self, Self::Relay(relay) if !relay.once)
             || matches!(self, Self::Keeper(keeper) if keeper.is_server())
     }

@@ -52,7 +52,9 @@ impl Wiring {
         let relays =
             (0..scenario.honest_relays.max(1) + scenario.hostile_relays.len()).map(Process::Relay);
         let site = wiring.cluster.site();
-        for process in site.replicas().chain(site.observers()).chain(relays) {
+        for process in
+            site.replicas().chain(site.observers()).chain(site.feed_servers()).chain(relays)
+        {
             let mut switch = Switch::new(Conditions::default());
             wiring.cluster.set_arguments(
                 process,

@@ -119,7 +119,7 @@ async fn start<R: Rules>(
         tasks.spawn(monitor::server::serve(listener, Default::default(), scrape));
     }
     let services = Arc::new(session::Services {
-        reads: start_desk(observer.clone(), machine.reader(), mpsc::unbounded_channel().0, tasks),
+        reads: start_desk(observer.clone(), machine.reader(), tasks),
         exports: Arc::new(Exports::new(observer.clone(), machine.exporter())),
         archive: archive.clone(),
         observer: observer.clone(),

@@ -53,6 +53,10 @@ pub struct Accepted {
 }
 
 impl Accepted {
+    pub(super) fn host(&self) -> &Host {
+        &self.listening.host
+    }
+
     /// Has its calls `read`, and writes their answers, until either ends or it is cut off.
     pub async fn serve<F>(self, read: impl FnOnce(FrameReader) -> F)
     where

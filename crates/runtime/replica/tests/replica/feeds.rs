@@ -2,7 +2,7 @@
 
 pub mod backlogs;
 mod credits;
-mod races;
+mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

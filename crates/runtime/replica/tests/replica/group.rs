@@ -45,6 +45,7 @@ pub struct Group {
     pub world: World,
     pub seats: Vec<Seat>,
     pub observers: Vec<Observer>,
+    pub clients: Machine,
     /// The clients' machine.
     pub host: Host,
     pub client: client::Ledger,
@@ -112,7 +113,16 @@ impl Group {
     }
 
     pub async fn start(world: &World, ledger: LedgerId, options: Options) -> Self {
-        let deployment = Arc::new(with_observers(deployment(1)));
+        Self::start_in(world, with_observers(deployment(1)), ledger, options).await
+    }
+
+    pub async fn start_in(
+        world: &World,
+        deployment: Deployment,
+        ledger: LedgerId,
+        options: Options,
+    ) -> Self {
+        let deployment = Arc::new(deployment);
         let mut seats = vec![];
         for seat in 0..KEYS {
             let ring = Arc::new(Ring(Mutex::new(vec![key("link", ledger, seat)])));
@@ -141,9 +151,10 @@ impl Group {
         };
         let mut observers = Vec::from_iter((0..OBSERVERS_MIN).map(observer));
         observers.iter_mut().for_each(Observer::start);
-        let host = world.machine(&format!("clients of {ledger}")).start();
+        let clients = world.machine(&format!("clients of {ledger}"));
+        let host = clients.start();
         let client = Client::new(host.clone(), deployment).ledger(ledger).unwrap().clone();
-        let group = Self { world: world.clone(), seats, observers, host, client };
+        let group = Self { world: world.clone(), seats, observers, clients, host, client };
         for seat in 0..KEYS {
             group.serving(seat).await;
         }
@@ -298,7 +309,7 @@ impl Group {
         self.metric_of(&format!("observer-{index}"), name).await
     }
 
-    async fn metric_of(&self, server: &str, name: &str) -> f64 {
+    pub async fn metric_of(&self, server: &str, name: &str) -> f64 {
         let (_, text) = self.get_from(server, "/metrics").await;
         let value = text.lines().find_map(|line| line.strip_prefix(&format!("tidewater_{name} ")));
         value.map_or(0.0, |value| value.parse().unwrap())

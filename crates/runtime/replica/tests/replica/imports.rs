@@ -32,6 +32,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("serve", &["execute", "node", "peers", "records", "lead", "sign", "notices"]),
     ("standby", &["execute", "monitor"]),
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
+    ("feed_server", &["monitor", "serve", "standby"]),
     (
         "routes",
         &["execute", "node", "peers", "attest", "credits", "records", "lead", "sign", "serve"],

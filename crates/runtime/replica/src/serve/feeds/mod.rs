@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Interval, MissedTickBehavior};
 use wire::stream::{BlockEvents, Response, Resume};
-use wire::{Protocol, Refusal, Topic};
+use wire::{Protocol, Refusal, Stamp, Topic};
 
 pub use replica::{News, of_replica};
 
@@ -75,6 +75,11 @@ impl Entrance {
 
     pub fn close(&self, connection: &Connection) {
         _ = self.calls.send(Call::Closed(connection.id));
+    }
+
+    /// The stamp of the newest block that has gone out.
+    pub fn newest_stamp(&self) -> Stamp {
+        self.window.borrow().newest().map(|it| it.at.stamp).unwrap_or_default()
     }
 
     pub fn answer(&self, answer: Answer) {

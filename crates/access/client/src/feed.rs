@@ -3,12 +3,8 @@
 //! A reader never misses an update unawares: each follows the last, or a new snapshot comes first.
 //! They resume from their connection's last mark, so even quiet ones move without a snapshot.
 
-mod race;
-
 use wire::stream::{Request, Response, Resume};
 use wire::{BlockInfo, Event, Stamp, Topic, View};
-
-pub(crate) use race::Race;
 
 use crate::driver::Mark;
 use crate::resumable::Resumable;
@@ -24,7 +20,7 @@ pub enum FeedItem {
 }
 
 impl FeedItem {
-    pub(crate) fn position(&self) -> Resume {
+    fn position(&self) -> Resume {
         let (Self::Snapshot { sequence, at, .. } | Self::Update { sequence, at, .. }) = self;
         Resume::after(*sequence, *at)
     }
@@ -32,15 +28,8 @@ impl FeedItem {
 
 /// A topic's snapshot and updates, across any number of failovers.
 ///
-/// On a [follower](Ledger::follower) of the venue, an account's updates are read from a second
-/// follower too, and the earlier copy counts.
+/// It is read from a feed server if the ledger has one that keeps up, and otherwise from a follower.
 pub struct Feed {
-    main: Reader,
-    spare: Option<Box<(Reader, Race)>>,
-}
-
-/// A feed as one server at a time sends it.
-struct Reader {
     source: Resumable,
     place: Place,
 }
@@ -71,7 +60,8 @@ impl Ledger {
 
     /// A feed that continues from `position` if it can, and otherwise starts with a snapshot.
     pub fn resume_feed(&self, topic: Topic, position: Option<Resume>) -> Feed {
-        Feed { main: Reader::new(self.clone(), Place::new(topic, position)), spare: None }
+        let source = Resumable::new(self.redialer().for_feeds(self), Overflow::End);
+        Feed { source, place: Place::new(topic, position) }
     }
 }
 
@@ -124,12 +114,9 @@ impl Place {
     }
 }
 
-impl Reader {
-    fn new(ledger: Ledger, place: Place) -> Self {
-        Self { source: Resumable::new(ledger, Overflow::End), place }
-    }
-
-    async fn next(&mut self) -> Result<FeedItem> {
+impl Feed {
+    /// Waits through any outage, and fails only if the topic is refused. Cancel-safe.
+    pub async fn next(&mut self) -> Result<FeedItem> {
         loop {
             let (_, response) = self.source.next(|read| [(0, self.place.request(read))]).await;
             match self.place.advance(response).inspect_err(|_| self.source.restart())? {
@@ -139,50 +126,24 @@ impl Reader {
             }
         }
     }
-}
-
-impl Feed {
-    /// Waits through any outage, and fails only if the topic is refused. Cancel-safe.
-    pub async fn next(&mut self) -> Result<FeedItem> {
-        while let Some((spare, race)) = self.spare.as_deref_mut() {
-            let news = tokio::select! {
-                biased;
-                item = self.main.next() => race.main(item?),
-                item = spare.next() => match item {
-                    Ok(item) => race.spare(item),
-                    Err(_) => race.main(self.main.next().await?),
-                },
-            };
-            if let Some(item) = news {
-                return Ok(item);
-            }
-        }
-        let (first, topic) = (self.main.next().await?, self.main.place.topic);
-        self.spare = self.main.source.ledger.spare_for(topic).map(|ledger| {
-            let place = Place::new(topic, Some(first.position()));
-            Box::new((Reader::new(ledger, place), Race::after(first.position())))
-        });
-        Ok(first)
-    }
 
     /// Where to resume from: the last item that was read, or a later block if the feed is known to
     /// have been quiet until then.
     pub fn position(&self) -> Option<Resume> {
-        let main = self.main.place.position;
-        self.spare.as_deref().map_or(main, |(_, race)| race.position(main))
+        self.place.position
     }
 
     /// Brings the [`position`](Self::position) up to the server's latest mark, and returns that
     /// mark's stamp. While the server hears its ledger, the stamp moves on every second or so.
     pub fn check_progress(&mut self) -> Option<Stamp> {
-        let subscription = self.main.source.subscription.as_mut()?;
+        let subscription = self.source.subscription.as_mut()?;
         subscription.pass_latest_mark();
-        self.main.place.pass(subscription.read_through());
+        self.place.pass(subscription.read_through());
         Some(subscription.connection().activity().mark.newest)
     }
 
     /// Asks for a mark now, and not only when the next is due.
     pub fn ask_for_mark(&self) {
-        self.main.source.subscription.iter().for_each(|it| it.connection().ask_for_mark());
+        self.source.subscription.iter().for_each(|it| it.connection().ask_for_mark());
     }
 }
