@@ -15,7 +15,7 @@ pub struct Subscriber<O> {
 }
 
 impl<O: Outlet> Subscriber<O> {
-    pub fn send(&mut self, at: &BlockInfo, events: &[u8]) {
+    fn send(&mut self, at: &BlockInfo, events: &[u8]) {
         if at.number > self.seen {
             (self.sequence, self.seen) = (self.sequence.wrapping_add(1), at.number);
             self.outlet.send_encoded(|out| Response::write_update(self.sequence, at, events, out));
@@ -44,10 +44,6 @@ impl<O: Outlet> Audience<O> {
         }
     }
 
-    pub fn of(&mut self, topic: &Topic) -> &mut [Subscriber<O>] {
-        self.0.get_mut(topic).map(|it| &mut it[..]).unwrap_or_default()
-    }
-
     /// Everyone, in the order of their connections and calls.
     pub fn into_list(self) -> Vec<(Topic, Subscriber<O>)> {
         let of_topic = |(topic, all): (Topic, Vec<_>)| all.into_iter().map(move |it| (topic, it));
@@ -62,7 +58,7 @@ impl<O: Outlet> Audience<O> {
             return 0;
         }
         let send = |(topic, events)| {
-            let subscribers = self.of(&topic);
+            let subscribers = self.0.get_mut(&topic).map(|it| &mut it[..]).unwrap_or_default();
             subscribers.iter_mut().for_each(|it| it.send(&block.at, events));
             1 + subscribers.len()
         };

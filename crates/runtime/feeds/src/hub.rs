@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::stream::{BlockEvents, FeedMark, Resume};
-use wire::{BlockInfo, Event, Key, LedgerId, Protocol, Refusal, Topic};
+use wire::{BlockInfo, LedgerId, Protocol, Refusal, Topic};
 
 use crate::audience::{Audience, Subscriber};
 use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
@@ -123,24 +123,6 @@ impl<O: Outlet> Hub<O> {
         let block = self.window.borrow().newest().expect("it was just pushed").clone();
         if !block.updates.is_empty() {
             (self.slices.iter_mut().enumerate()).for_each(|(at, it)| _ = it.live.send(&block, at));
-        }
-    }
-
-    /// Sends an account's `updates` from beyond the newest block, which are all that it has `after` one.
-    pub fn publish_early(&mut self, account: Key, after: u64, updates: &[(BlockInfo, Vec<Event>)]) {
-        let Some(newest) = self.newest() else { return };
-        for topic in [Topic::Account { account }, Topic::Collateral { account }] {
-            for subscriber in self.slices[slice_of(&topic)].live.of(&topic) {
-                let last = subscriber.seen.max(newest.number);
-                for (at, events) in updates {
-                    let events = events.iter().filter(|it| it.topics().any(|it| it == topic));
-                    let events = Vec::from_iter(events);
-                    let is_next = at.term == newest.term && (after..at.number).contains(&last);
-                    if is_next && !events.is_empty() {
-                        subscriber.send(at, &wire::encode(&events));
-                    }
-                }
-            }
         }
     }
 

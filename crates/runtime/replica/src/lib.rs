@@ -24,7 +24,6 @@ mod anchor;
 mod attest;
 mod config;
 mod connection;
-mod credits;
 mod error;
 mod execute;
 pub mod feed_server;

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use consensus::Seat;
-use wire::{BlockInfo, Checkpoint, Event, Hash, Key, LedgerId, ReplicaId, Signature, Stamp};
+use wire::{Checkpoint, Hash, LedgerId, ReplicaId, Signature, Stamp};
 
 use crate::anchor::Count;
 use crate::fingerprint::Fingerprint;
@@ -67,21 +67,9 @@ pub enum Note {
         block: u64,
         signature: Signature,
     },
-    /// To the venue's leader, from version 4: the sender has feeds, and these blocks to execute.
-    Waiting {
-        executed: BlockInfo,
-        committed: u64,
-    },
-    /// The answers: each account that gained a claim in those blocks.
-    Early(Vec<EarlyUpdates>),
-}
-
-/// Every update of an account's feed, from `after` one block up to the last of these.
-#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct EarlyUpdates {
-    pub account: Key,
-    pub after: u64,
-    pub updates: Vec<(BlockInfo, Vec<Event>)>,
+    /// Release 0.4.0 sends two notes with these numbers, and needs no answer to them.
+    RetiredWaiting,
+    RetiredEarly,
 }
 
 /// One replica's signature on a checkpoint.

@@ -1,7 +1,7 @@
 //! Feeds: snapshots, numbering, and resuming elsewhere.
 
 pub mod backlogs;
-mod credits;
+mod faults;
 mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};

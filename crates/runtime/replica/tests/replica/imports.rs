@@ -24,7 +24,6 @@ const STAGES: &[(&str, &[&str])] = &[
     ("peers", &["node"]),
     ("records", &["execute", "peers"]),
     ("attest", &["node", "peers"]),
-    ("credits", &["node", "peers"]),
     ("lead", &["execute", "node", "peers", "attest"]),
     ("sign", &["execute", "node", "peers", "lead"]),
     ("notices", &["node", "peers"]),
@@ -33,10 +32,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("standby", &["execute", "monitor"]),
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     ("feed_server", &["monitor", "serve", "standby"]),
-    (
-        "routes",
-        &["execute", "node", "peers", "attest", "credits", "records", "lead", "sign", "serve"],
-    ),
+    ("routes", &["execute", "node", "peers", "attest", "records", "lead", "sign", "serve"]),
 ];
 
 /// These put the others together, and nothing imports them.

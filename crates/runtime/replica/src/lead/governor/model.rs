@@ -270,21 +270,11 @@ fn two_followers_that_are_slow_far_or_silent_change_nothing() {
         setup.followers[1] = [(100, 60_000), (100, END)][setup.costs[0] as usize % 2];
         let after = setup.run();
         assert!(after.busy() + 1 >= before.busy(), "{setup:?} {before:?} {after:?}");
-        // Slow ones are waited for while there is no pressure.
-        setup.pressure = 1.0;
-        setup.followers[..2].fill((300, 500));
-        assert!(setup.run().busy() + 1 >= before.busy(), "{setup:?}");
-    });
-}
-
-#[test]
-fn a_slower_follower_is_waited_for_while_the_leader_has_room_for_orders() {
-    for_seeds(|mut setup| {
-        (setup.followers[0].0, setup.pressure) = (150, 0.0);
-        let outcome = setup.run();
-        let bound = 3 * setup.round_trip + 30_000 + 3 * outcome.longest_block;
-        assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
-        assert!((55..=70).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        for (percent, pressure) in [(150, setup.pressure), (300, 1.0)] {
+            setup.pressure = pressure;
+            setup.followers[..2].fill((percent, 500));
+            assert!(setup.run().busy() + 1 >= before.busy(), "{setup:?}");
+        }
     });
 }
 

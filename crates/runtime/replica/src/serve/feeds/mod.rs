@@ -140,7 +140,7 @@ impl Feeds {
         self.hub.publish(block);
     }
 
-    pub fn require_live(&self) -> Result<(), Refusal> {
+    fn require_live(&self) -> Result<(), Refusal> {
         if self.silent_ticks > SILENT_TICKS_MAX {
             return Err(Refusal::unavailable("this server has stopped receiving blocks"));
         }

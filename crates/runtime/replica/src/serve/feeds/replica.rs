@@ -16,13 +16,10 @@ use crate::connection::Reply;
 use crate::execute::Executed;
 use crate::metrics::Stage;
 use crate::node::Node;
-use crate::peers::EarlyUpdates;
 use crate::serve::reads::Reads;
 
 pub enum News {
     Block(Arc<Executed>),
-    /// From blocks that the leader has executed first.
-    Early(Vec<EarlyUpdates>),
     /// The state has been replaced with the one after this block.
     Restored(u64),
 }
@@ -61,12 +58,6 @@ fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) {
             let restored = head.restores.last().map_or(Stamp(0), |it| it.stamp);
             feeds.publish(encoder.encode(head.block, restored, effects));
             node.metrics.time(Stage::Feed, head.executed_at, node.now());
-        }
-        News::Early(_) if feeds.require_live().is_err() => {}
-        News::Early(accounts) => {
-            accounts
-                .iter()
-                .for_each(|it| feeds.hub.publish_early(it.account, it.after, &it.updates));
         }
         News::Restored(block) => {
             let cause = format_args!("this replica has loaded the state after block {block}");
