@@ -191,14 +191,14 @@ async fn sources_that_lag_or_die_are_replaced_and_no_subscriber_moves() {
         assert_eq!(venue.metric(0, "sources").await, 2.0);
     };
     check(&venue).await;
-    assert_eq!(venue.metric(0, "sources_replaced").await, 0.0);
+    assert_eq!(venue.metric(0, "sources_replaced_total").await, 0.0);
     for slow in &venue.group.ranks().await[1..] {
         venue.stall(*slow, 5 * STALL);
         check(&venue).await;
         venue.stall(*slow, Duration::ZERO);
         pass(3_000).await;
     }
-    assert!(venue.metric(0, "sources_replaced").await >= 1.0);
+    assert!(venue.metric(0, "sources_replaced_total").await >= 1.0);
     for _ in 0..2 {
         let leader = venue.group.leader().await;
         venue.group.seats[leader].kill();
@@ -253,7 +253,7 @@ async fn feeds_fall_back_to_a_follower_and_return_with_no_snapshot() {
 async fn a_snapshot_is_linearizable_and_comes_from_a_follower_only_while_no_observer_keeps_up() {
     let (mut venue, me) = (Venue::start(1).await, alice().public());
     for (total, delay) in (1..).zip([0, 100, 5_000].map(Duration::from_millis)) {
-        assert_eq!(venue.metric(0, "follower_snapshots").await, 0.0);
+        assert_eq!(venue.metric(0, "follower_snapshots_total").await, 0.0);
         venue.group.observers.iter().for_each(|it| it.machine.set_job_delay(delay..delay + PROMPT));
         venue.group.run(&alice(), add(me, 1)).await;
         let mut feed = venue.follow(0, Request::Subscribe { topic: topic(), resume: None }).await;
@@ -262,7 +262,7 @@ async fn a_snapshot_is_linearizable_and_comes_from_a_follower_only_while_no_obse
     venue.group.observers.iter_mut().for_each(|it| it.kill());
     let mut feed = venue.follow(0, Request::Subscribe { topic: topic(), resume: None }).await;
     assert_eq!(snapshot(&mut feed).await, (0, counter(3)));
-    assert_eq!(venue.metric(0, "follower_snapshots").await, 2.0);
+    assert_eq!(venue.metric(0, "follower_snapshots_total").await, 2.0);
 }
 
 #[tokio::test(start_paused = true)]
