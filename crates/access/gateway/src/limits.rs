@@ -69,7 +69,7 @@ pub const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = client::GATEWAY_SUBSCRIPTIONS_MAX;
 /// Of those, streams of records and of proofs, each of which may need a connection to a replica.
 pub const CONNECTION_STREAMS_MAX: usize = 4;
-/// Subscriptions that a gateway holds at one ledger's follower.
+/// Subscriptions that a gateway holds at one ledger's feed server or follower.
 pub const TOPICS_MAX: usize = 200_000;
 /// An account's first readers are its owner's programs, and are served as promptly as commands. Any
 /// beyond this many take turns with the readers of market data.

@@ -51,7 +51,7 @@ impl Default for Metrics {
         Self {
             connections: add(to, "connections", "Open connections", Gauge::default()),
             subscribers: add(to, "subscribers", "Clients' subscriptions", Gauge::default()),
-            topics: add(to, "topics", "Subscriptions held at followers", Gauge::default()),
+            topics: add(to, "topics", "Subscriptions held at feed servers or followers", Gauge::default()),
             commands: add(
                 to,
                 "command_seconds",

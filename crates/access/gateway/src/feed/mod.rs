@@ -1,4 +1,4 @@
-//! Feeds, with one subscription at a follower for each topic, however many clients read it.
+//! Feeds, with one subscription at a feed server or a follower for each topic, however many clients read it.
 //!
 //! A topic's recent updates are kept once, in a [`Log`], and a [`Subscriber`] is only a place in
 //! it. So a slow reader holds no memory and delays nobody: when its place has been dropped, it gets

@@ -41,6 +41,8 @@ pub struct Services {
     pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
     pub feeds: feeds::Entrance,
+    /// Where the feeds' task runs.
+    pub feeding: tokio::runtime::Handle,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,
