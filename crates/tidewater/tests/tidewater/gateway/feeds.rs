@@ -1,6 +1,6 @@
 //! Feeds over a WebSocket.
 
-use super::web::Socket;
+use super::web::{Socket, scrape};
 use super::*;
 
 fn subscribe(topic: Value) -> Value {
@@ -69,6 +69,36 @@ async fn a_feed_has_no_gap_when_each_replica_is_killed_in_turn() {
         };
         becomes(KEYS, answering).await;
     }
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_gateway_reads_a_feed_server_and_has_no_gap_when_each_is_paused_or_killed() {
+    let (rig, web) = open().await;
+    let alice = rig.margined("alice", 10_000).await.0;
+    let mut socket = web.socket(subscribe(book())).await;
+    socket.next().await;
+    let servers = rig.cluster.site().deployment().servers_of(VENUE).feed_servers;
+    let is_feeding = async |index: usize| {
+        scrape(&servers[index].metrics_address, "feed_server_feeds").await > Some(0.0)
+    };
+    becomes(true, async || is_feeding(0).await || is_feeding(1).await).await;
+    let first = usize::from(is_feeding(1).await);
+    let mut size = 0;
+    let mut check = async || {
+        persist(|| alice.place(limit(Side::Buy, 1, 99))).await.unwrap();
+        size += 1;
+        bid_becomes(&mut socket, size).await;
+    };
+    check().await;
+    rig.cluster.pause(Process::FeedServer(first));
+    check().await;
+    becomes(true, || is_feeding(1 - first)).await;
+    rig.cluster.kill(Process::FeedServer(1 - first));
+    check().await;
+    rig.cluster.resume(Process::FeedServer(first));
+    becomes(true, || is_feeding(first)).await;
+    check().await;
     rig.finish().await;
 }
 
