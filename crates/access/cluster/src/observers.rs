@@ -1,15 +1,12 @@
 //! The observers and feed servers of a local deployment.
 
-use std::fs;
-use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use host::Random;
 use wire::{LedgerId, ServerInfo};
 
 use crate::ports::ReplicaAddresses;
-use crate::{Error, Process, Result, Site, files, keys, servers_file};
+use crate::{Process, Result, Site, keys, servers_file};
 
 /// With two, losing one puts no feed on a replica.
 const FEED_SERVERS: usize = 2;
@@ -40,7 +37,6 @@ impl Site {
             let mut servers = deployment.servers_of(ledger);
             for index in (0..count).filter(|_| deployment.servers_of(ledger).observers.is_empty()) {
                 let observer = Process::Observer(ledger, index);
-                self.import_records(ledger, &self.data(observer).join("records"))?;
                 servers.observers.push(self.new_entry(observer, &mut addresses)?);
             }
             if ledger == LedgerId::VENUE && count > 0 && servers.feed_servers.is_empty() {
@@ -65,33 +61,4 @@ impl Site {
         let (client_address, metrics_address) = (addresses.next_free()?, addresses.next_free()?);
         Ok(ServerInfo { identity: key.public(), client_address, metrics_address })
     }
-
-    /// Copies the records of the replica that has most, if an earlier release has left any.
-    fn import_records(&self, ledger: LedgerId, to: &Path) -> Result<()> {
-        let replicas =
-            self.replicas().filter(|it| matches!(it, Process::Replica(of, _) if *of == ledger));
-        let folders = replicas.map(|it| self.data(it).join("records")).filter(|it| it.exists());
-        let bytes = |folder: &PathBuf| -> u64 {
-            files_in(folder).iter().flat_map(fs::metadata).map(|it| it.len()).sum()
-        };
-        let Some(from) = folders.max_by_key(bytes) else { return Ok(()) };
-        for file in files_in(&from) {
-            let copy = to.join(file.strip_prefix(&from).expect("it was found there"));
-            files::create_folder(files::parent(&copy))?;
-            copy_durably(&file, &copy).map_err(Error::io("write", &copy))?;
-        }
-        Ok(())
-    }
-}
-
-/// Those in its subfolders too.
-fn files_in(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
-}
-
-fn copy_durably(from: &Path, to: &Path) -> io::Result<()> {
-    fs::copy(from, to)?;
-    fs::File::open(to)?.sync_all()?;
-    files::sync_name(to)
 }

@@ -61,7 +61,21 @@ fn events(random: &mut ChaCha8Rng) -> Vec<Event> {
         }
         let (trade, order, client_id, maker, notional, fee, realised, cash) = Default::default();
         let (kind, position) = (FillKind::Order, size);
-        let fill = Fill { market, kind, trade, order, client_id, maker, size, price, notional, fee, realised, position, cash };
+        let fill = Fill {
+            market,
+            kind,
+            trade,
+            order,
+            client_id,
+            maker,
+            size,
+            price,
+            notional,
+            fee,
+            realised,
+            position,
+            cash,
+        };
         Event::Fill { account: account((ACCOUNTS as f64).powf(random.random()) as u64), fill }
     };
     (0..EVENTS).map(event).collect()
@@ -75,12 +89,19 @@ fn timed<T>(total: &mut Duration, run: impl FnOnce() -> T) -> T {
 
 /// Resumes every account's feed from `block`. Gives the time in all, and that of the longest step.
 fn resume_all(hub: &mut Hub<Sink>, sink: &Sink, block: u64) -> (Duration, Duration) {
-    let (turns, mut total, mut longest) = (Arc::new(Semaphore::new(1)), Duration::ZERO, Duration::ZERO);
+    let (turns, mut total, mut longest) =
+        (Arc::new(Semaphore::new(1)), Duration::ZERO, Duration::ZERO);
     timed(&mut total, || {
         for number in 0..ACCOUNTS {
-            let (outlet, topic) = (Sink(number, sink.1.clone()), Topic::Account { account: account(number) });
+            let (outlet, topic) =
+                (Sink(number, sink.1.clone()), Topic::Account { account: account(number) });
             let turn = turns.clone().try_acquire_owned().expect("a resumed feed gives it back");
-            hub.open(Opening { outlet, topic, resume: Some(Resume { sequence: 0, block, stamp: None }), turn });
+            hub.open(Opening {
+                outlet,
+                topic,
+                resume: Some(Resume { sequence: 0, block, stamp: None }),
+                turn,
+            });
         }
     });
     while hub.has_work() {
@@ -96,8 +117,13 @@ fn main() {
     let (mut random, mut encoder) = (ChaCha8Rng::seed_from_u64(1), Encoder::default());
     let (mut encoding, mut sending, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
     for number in 1..=BLOCKS {
-        let at = BlockInfo { number, height: Height(number / BLOCKS_PER_HEIGHT), ..BlockInfo::default() };
-        let effects = Effects { previous: number - 1, events: events(&mut random), ..Effects::default() };
+        let at = BlockInfo {
+            number,
+            height: Height(number / BLOCKS_PER_HEIGHT),
+            ..BlockInfo::default()
+        };
+        let effects =
+            Effects { previous: number - 1, events: events(&mut random), ..Effects::default() };
         let block = timed(&mut encoding, || encoder.encode(at, Stamp(0), &effects));
         bytes += block.updates.len();
         timed(&mut sending, || hub.publish(block));
@@ -116,8 +142,11 @@ fn main() {
             hub.step();
         }
         sink.1.1.set(0);
-        let (total, longest) = resume_all(&mut hub, &sink, BLOCKS - seconds * 10 * BLOCKS_PER_HEIGHT);
-        println!("Resuming them from {seconds} s back: {total:.2?}, in steps of up to {longest:.2?}");
+        let (total, longest) =
+            resume_all(&mut hub, &sink, BLOCKS - seconds * 10 * BLOCKS_PER_HEIGHT);
+        println!(
+            "Resuming them from {seconds} s back: {total:.2?}, in steps of up to {longest:.2?}"
+        );
     }
     assert_eq!(sink.1.1.get(), live, "the replay of every block sent other updates");
 }

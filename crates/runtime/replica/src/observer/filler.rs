@@ -1,4 +1,5 @@
-//! Fetches the blocks that an observer did not execute, from the others and from replicas of 0.4.0.
+//! Fetches the blocks that an observer did not execute, or has lost, from the others and from
+//! replicas that still have the records of an earlier release.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub async fn run(observer: Arc<Observer>, archive: Arc<Archive>, ledger: Ledger)
     let (mut left, mut pause, mut due) = (vec![], LOOKING_GAP, Instant::now());
     loop {
         sleep(LOOKING_GAP).await;
+        filler.archive.clone().mark_damage().await;
         let gaps = filler.archive.gaps();
         let is_news = gaps.iter().any(|it| !left.contains(it));
         if gaps.is_empty() || !is_news && Instant::now() < due {

@@ -183,7 +183,16 @@ impl Group {
         until("an observer has caught up", caught_up).await
     }
 
-    /// Sends it a `request` then.
+    /// What an observer answers, once it has caught up, to a request for the records after a block.
+    pub async fn first_record(&self, index: usize, after: u64) -> Result<Record, Refusal> {
+        match next(&mut self.observe(index, Request::Records { after }).await).await {
+            Response::Record(bytes) => Ok(decode(&bytes).unwrap()),
+            Response::Refused(refusal) => Err(refusal),
+            other => panic!("{other:?} is not a record"),
+        }
+    }
+
+    /// Sends it a `request` once it has caught up.
     pub async fn observe(&self, index: usize, request: Request) -> Subscription {
         self.observer(index).await.subscribe(0, &request, Overflow::Wait)
     }
