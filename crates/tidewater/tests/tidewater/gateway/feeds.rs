@@ -1,5 +1,7 @@
 //! Feeds over a WebSocket.
 
+use cluster::Process;
+
 use super::web::{Socket, scrape};
 use super::*;
 
