@@ -13,6 +13,10 @@ use tokio::sync::Semaphore;
 use wire::stream::Resume;
 use wire::*;
 
+/// As in the program.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const ACCOUNTS: u64 = 1_000_000;
 /// Nine seconds at 1.5 million events a second.
 const BLOCKS: u64 = 2_700;

@@ -1,6 +1,7 @@
 //! Who follows each topic of one slice, and sending them a block's updates, numbered in turn.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use wire::stream::{BlockEvents, Response};
 use wire::{BlockInfo, Topic};
 
@@ -23,7 +24,8 @@ impl<O: Outlet> Subscriber<O> {
     }
 }
 
-pub struct Audience<O>(HashMap<Topic, Vec<Subscriber<O>>>);
+/// Most topics have one subscriber, which is then found with no second miss of the cache.
+pub struct Audience<O>(HashMap<Topic, SmallVec<[Subscriber<O>; 1]>>);
 
 impl<O> Default for Audience<O> {
     fn default() -> Self {
@@ -33,7 +35,7 @@ impl<O> Default for Audience<O> {
 
 impl<O: Outlet> Audience<O> {
     pub fn add(&mut self, topic: Topic, subscriber: Subscriber<O>) {
-        self.0.entry(topic).or_insert_with(|| Vec::with_capacity(1)).push(subscriber);
+        self.0.entry(topic).or_default().push(subscriber);
     }
 
     pub fn remove(&mut self, topic: &Topic, id: FeedId) {
@@ -46,7 +48,8 @@ impl<O: Outlet> Audience<O> {
 
     /// Everyone, in the order of their connections and calls.
     pub fn into_list(self) -> Vec<(Topic, Subscriber<O>)> {
-        let of_topic = |(topic, all): (Topic, Vec<_>)| all.into_iter().map(move |it| (topic, it));
+        let of_topic =
+            |(topic, all): (Topic, SmallVec<_>)| all.into_iter().map(move |it| (topic, it));
         let mut list = Vec::from_iter(self.0.into_iter().flat_map(of_topic));
         list.sort_unstable_by_key(|(_, it): &(_, Subscriber<O>)| it.outlet.id());
         list

@@ -15,12 +15,9 @@ use wire::{BlockInfo, LedgerId, Protocol, Refusal, Topic};
 use crate::audience::{Audience, Subscriber};
 use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
 use crate::opening::{Snapshot, Ticket};
-use crate::replays::{Replayed, Replays, is_spent};
+use crate::replays::{FEED_WORK, Replayed, Replays, is_spent};
 use crate::slices::{SLICES, slice_of};
 use crate::{Answer, FeedId, Opening, Outlet, Question, Window};
-
-/// Ending a feed takes about as long as sending this many updates.
-const ENDING_WORK: usize = 8;
 
 pub struct Hub<O> {
     ledger: LedgerId,
@@ -221,7 +218,7 @@ impl<O: Outlet> Hub<O> {
         !self.replays.is_idle() || !self.closed.is_empty() || self.first_reached().is_some()
     }
 
-    /// Starts and frees feeds for about 0.1 ms, which is all that they delay a block.
+    /// Starts and frees feeds for a fraction of a millisecond, which is all that they delay a block.
     pub fn step(&mut self) {
         let mut work = 0;
         while !is_spent(2 * work)
@@ -231,7 +228,7 @@ impl<O: Outlet> Hub<O> {
                 Some((&id, _)) => self.end(id, None),
                 None => _ = self.closed.pop_front(),
             }
-            work += ENDING_WORK;
+            work += FEED_WORK;
         }
         while !is_spent(work)
             && let Some(key @ (_, ticket)) = self.first_reached()
@@ -241,7 +238,7 @@ impl<O: Outlet> Hub<O> {
                 Some(Ahead::Snapshot(snapshot)) => self.start_from(ticket, snapshot),
                 None => {}
             }
-            work += ENDING_WORK;
+            work += FEED_WORK;
         }
         while !is_spent(work) && !self.replays.is_idle() {
             let replayed = self.replays.step(&self.window.borrow(), &mut work);

@@ -9,19 +9,26 @@ use crate::{FeedId, Outlet, Window};
 
 /// A step ends after this many updates have been looked at or sent, which takes about 0.1 ms.
 const STEP_WORK_MAX: usize = 2_048;
-/// It covers this many blocks however much work they are, so that it gains on the live ones.
+/// Starting or ending a feed takes about as long as this many.
+pub const FEED_WORK: usize = 8;
+/// A step covers this many blocks however much work they are, so that it gains on the live ones.
 const STEP_BLOCKS_MIN: usize = 2;
+/// A replay's feeds all go live in one step, which takes about 0.3 ms for this many.
+const REPLAY_FEEDS_MAX: usize = 512;
 
 pub struct Replays<O> {
     running: Option<Replay<O>>,
     /// By slice. Feeds that come while their slice's replay runs share the next.
-    waiting: BTreeMap<usize, Replay<O>>,
+    waiting: BTreeMap<usize, VecDeque<Replay<O>>>,
+    /// The slice of each of those.
     order: VecDeque<usize>,
 }
 
 struct Replay<O> {
     slice: usize,
     audience: Audience<O>,
+    /// How many feeds have joined it.
+    joined: usize,
     /// All of them have been sent their updates up to this block.
     through: u64,
 }
@@ -45,16 +52,21 @@ impl<O: Outlet> Replays<O> {
     }
 
     pub fn add(&mut self, slice: usize, topic: Topic, subscriber: Subscriber<O>) {
-        let replay = self.waiting.entry(slice).or_insert_with(|| {
+        let waiting = self.waiting.entry(slice).or_default();
+        if waiting.back().is_none_or(|it| it.joined == REPLAY_FEEDS_MAX) {
+            let audience = Audience::default();
+            waiting.push_back(Replay { slice, audience, joined: 0, through: u64::MAX });
             self.order.push_back(slice);
-            Replay { slice, audience: Audience::default(), through: u64::MAX }
-        });
+        }
+        let replay = waiting.back_mut().expect("there is one with room");
+        replay.joined += 1;
         replay.through = replay.through.min(subscriber.seen);
         replay.audience.add(topic, subscriber);
     }
 
     pub fn remove(&mut self, slice: usize, topic: &Topic, id: FeedId) {
-        let replays = self.running.iter_mut().chain(self.waiting.get_mut(&slice));
+        let replays =
+            self.running.iter_mut().chain(self.waiting.get_mut(&slice).into_iter().flatten());
         replays.for_each(|it| it.audience.remove(topic, id));
     }
 
@@ -62,7 +74,7 @@ impl<O: Outlet> Replays<O> {
     pub fn step(&mut self, window: &Window, work: &mut usize) -> Option<Replayed<O>> {
         let mut replay = match self.running.take() {
             Some(running) => running,
-            None => self.waiting.remove(&self.order.pop_front()?)?,
+            None => self.waiting.get_mut(&self.order.pop_front()?)?.pop_front()?,
         };
         let blocks = window.after(replay.through);
         let is_complete = blocks.is_some();
@@ -75,7 +87,7 @@ impl<O: Outlet> Replays<O> {
             replay.through = block.at.number;
         }
         let subscribers = replay.audience.into_list();
-        *work += subscribers.len();
+        *work += FEED_WORK * subscribers.len();
         Some(Replayed { subscribers, is_complete })
     }
 }

@@ -177,6 +177,10 @@ impl World {
     fn open(&mut self, position: Option<Resume>, is_placed: bool) {
         let (slot, topic) = (self.below(CONNECTIONS) as usize, self.topic());
         let id = (self.connections[slot], self.below(30));
+        self.open_as(id, topic, position, is_placed);
+    }
+
+    fn open_as(&mut self, id: FeedId, topic: Topic, position: Option<Resume>, is_placed: bool) {
         self.leave(id);
         let replayable_after = self.hub.mark(id.0).unwrap().replayable_after;
         let is_owed_replay = is_placed
@@ -376,6 +380,19 @@ fn no_feed_has_a_gap_a_repeat_or_a_false_event() {
         world.hub.end_all(&Refusal::unavailable("the test is over"));
         assert_eq!(world.room_taken.get(), 0);
     }
+}
+
+#[test]
+fn more_feeds_of_one_topic_than_a_replay_takes_all_start_and_can_leave_while_they_wait() {
+    let mut world = World::new(0);
+    (0..3).for_each(|_| world.execute(40));
+    world.catch_up();
+    let (topic, from) =
+        (Topic::Account { account: account(0) }, Resume::after(0, world.ledger[0].0));
+    (0..1_500).for_each(|call| world.open_as((0, call), topic, Some(from), true));
+    (0..1_500).step_by(3).for_each(|call| world.leave((0, call)));
+    world.settle();
+    assert!(world.hub.feeds() == 1_000 && world.updates >= 1_000);
 }
 
 #[test]
