@@ -36,10 +36,11 @@ pub struct Config {
 }
 
 impl Config {
-    fn own(&self) -> Result<ServerInfo, Refusal> {
+    fn own(&self) -> Result<(usize, ServerInfo), Refusal> {
         let (identity, name) = (self.identity.public(), &self.deployment.ledger(self.ledger)?.name);
-        let mut listed = self.deployment.servers_of(self.ledger).feed_servers.into_iter();
-        listed.find(|it| it.identity == identity).ok_or_else(|| {
+        let mut listed =
+            self.deployment.servers_of(self.ledger).feed_servers.into_iter().enumerate();
+        listed.find(|(_, it)| it.identity == identity).ok_or_else(|| {
             Refusal::invalid(format_args!(
                 "the list of servers beside the deployment file has no feed server of {name} with \
                  the identity {identity}"
@@ -59,7 +60,7 @@ pub async fn run(host: Host, config: Config) -> Error {
 }
 
 async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<(), Error> {
-    let own = config.own()?;
+    let (number, own) = config.own()?;
     let Config { deployment, ledger, identity, bind, connections_max } = config;
     let client = Client::new(host.clone(), deployment.clone());
     let options = Options { bind, connections_max, ..Options::default() };
@@ -78,7 +79,7 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
     let feeds = Feeds::new(snapshots, ledger.clone(), protocol, gauge);
     let listening = Listening::new(&host, &config, &own.client_address, metrics.serving.clone());
     let (entrance, origin) = (feeds.entrance(), config.origin());
-    let session = move |accepted| session::run(accepted, origin, entrance.clone());
+    let session = move |accepted| session::run(accepted, origin, number, entrance.clone());
     tasks.spawn_on(listen(clients, listening, session), &serving);
 
     let (ledger, counted) = (ledger.clone(), metrics.clone());

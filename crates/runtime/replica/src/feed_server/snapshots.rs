@@ -67,7 +67,7 @@ impl Snapshots {
                 let probing = async {
                     let observer = &observers[usize::from(turn) % observers.len()];
                     let connection = self.follower.connect(observer).await.ok()?;
-                    let block = self.last_block().await.ok()?;
+                    let block = last_block(&self.follower).await.ok()?;
                     let read = read_after(&connection, Query::Ledger, block);
                     timeout(PROBE_TIME_MAX, read).await.ok()?.map(|_| connection.clone())
                 };
@@ -84,7 +84,7 @@ impl Snapshots {
     async fn answer_all(self: Arc<Self>, mut questions: UnboundedReceiver<Asked>) {
         let (mut batch, mut reads) = (vec![], JoinSet::new());
         while questions.recv_many(&mut batch, usize::MAX).await > 0 {
-            let last = self.last_block().await;
+            let last = last_block(&self.follower).await;
             while reads.try_join_next().is_some() {}
             for (question, reply, turn, hub) in std::mem::take(&mut batch) {
                 let (this, last) = (self.clone(), last.clone());
@@ -101,7 +101,7 @@ impl Snapshots {
         &self,
         question: &Question,
         reply: &Reply,
-        last: u64,
+        last: BlockInfo,
     ) -> Result<(BlockInfo, View), Refusal> {
         let require_wanted = || match reply.connection.outbox.is_open() {
             true => Ok(()),
@@ -126,14 +126,21 @@ impl Snapshots {
     }
 }
 
+async fn last_block(follower: &Ledger) -> Result<BlockInfo, Refusal> {
+    let overview = timeout(ANSWER_TIME_MAX, follower.overview()).await;
+    let overview = overview.map_err(|_| Refusal::unavailable("no follower answers"))?;
+    Ok(overview.map_err(Refusal::unavailable)?.at)
+}
+
 /// An observer's view or the ledger's refusal, unless the observer cannot say.
 async fn read_after(
     observer: &Connection,
     query: Query,
-    block: u64,
+    last: BlockInfo,
 ) -> Option<Result<(BlockInfo, View), Refusal>> {
-    match observer.call(&Request::QueryAfter { query, block }).await? {
-        Response::View { at, view } => Some(Ok((at, view))),
+    match observer.call(&Request::QueryAfter { query, block: last.number }).await? {
+        // One that has yet to follow a restore has higher numbers, and never a later stamp.
+        Response::View { at, view } if at.stamp >= last.stamp => Some(Ok((at, view))),
         Response::Refused(refusal) if !refusal.is_retryable() => Some(Err(refusal)),
         _ => None,
     }
@@ -146,11 +153,7 @@ impl Backend for Snapshots {
 
     fn last_block(&self) -> BoxFuture<'static, Result<u64, Refusal>> {
         let follower = self.follower.clone();
-        Box::pin(async move {
-            let overview = timeout(ANSWER_TIME_MAX, follower.overview()).await;
-            let overview = overview.map_err(|_| Refusal::unavailable("no follower answers"))?;
-            Ok(overview.map_err(Refusal::unavailable)?.at.number)
-        })
+        Box::pin(async move { Ok(last_block(&follower).await?.number) })
     }
 
     fn ask(&self, question: Question, reply: Reply, turn: OwnedSemaphorePermit, hub: Entrance) {

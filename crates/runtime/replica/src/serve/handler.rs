@@ -8,7 +8,7 @@ use host::Host;
 use host::frame::FrameReader;
 use tokio::time::timeout;
 use wire::stream::{Call, Request, Response};
-use wire::{Origin, Refusal, Stamp};
+use wire::{BlockInfo, LedgerId, Origin, Refusal, ReplicaId, ReplicaStatus, Role, Stamp};
 
 use super::Accepted;
 use crate::connection::{Connection, Reply};
@@ -27,6 +27,27 @@ pub trait Handler {
         request: Request,
         bytes: usize,
     ) -> impl Future<Output = ()> + Send;
+}
+
+/// The status of the server with this `number` in its list. It has no seat, and knows no leader.
+pub fn seatless_status(
+    ledger: LedgerId,
+    number: usize,
+    role: Role,
+    executed: BlockInfo,
+) -> ReplicaStatus {
+    ReplicaStatus {
+        ledger,
+        replica: ReplicaId(number as u8),
+        role,
+        term: executed.term,
+        leader: None,
+        executed,
+        waiting_for: vec![],
+        lacks_link_key: false,
+        lost_data: false,
+        damaged_files: vec![],
+    }
 }
 
 impl Accepted {

@@ -22,7 +22,7 @@ use std::sync::Arc;
 pub use calls::Calls;
 pub use exports::{Exports, Reserved, export};
 pub use forwarding::Forwarding;
-pub use handler::Handler;
+pub use handler::{Handler, seatless_status};
 pub use listener::{Accepted, Listening, listen};
 pub use reads::{Reads, start_desk, start_reads};
 pub use server::Server;

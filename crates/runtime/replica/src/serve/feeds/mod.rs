@@ -6,6 +6,7 @@ mod refill;
 mod replica;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use feeds::{Answer, Hub, Needs, Opening, Outlet, Question, Window};
@@ -16,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Interval, MissedTickBehavior};
 use wire::stream::{BlockEvents, Response, Resume};
-use wire::{Protocol, Refusal, Stamp, Topic};
+use wire::{BlockInfo, Protocol, Refusal, Topic};
 
 pub use replica::{News, of_replica};
 
@@ -44,6 +45,7 @@ pub trait Backend: Send + Sync {
 pub struct Entrance {
     calls: UnboundedSender<Call>,
     window: watch::Receiver<Window>,
+    is_live: Arc<AtomicBool>,
 }
 
 enum Call {
@@ -77,9 +79,14 @@ impl Entrance {
         _ = self.calls.send(Call::Closed(connection.id));
     }
 
-    /// The stamp of the newest block that has gone out.
-    pub fn newest_stamp(&self) -> Stamp {
-        self.window.borrow().newest().map(|it| it.at.stamp).unwrap_or_default()
+    /// The newest block that has gone out.
+    pub fn newest(&self) -> Option<BlockInfo> {
+        self.window.borrow().newest().map(|it| it.at)
+    }
+
+    /// Whether blocks are coming.
+    pub fn is_live(&self) -> bool {
+        self.is_live.load(Relaxed) && self.newest().is_some()
     }
 
     pub fn answer(&self, answer: Answer) {
@@ -112,7 +119,7 @@ impl Feeds {
         gauge: Gauge,
     ) -> Self {
         let (hub, (sender, calls)) = (Hub::new(ledger.id(), protocol), mpsc::unbounded_channel());
-        let entrance = Entrance { calls: sender, window: hub.window() };
+        let entrance = Entrance { calls: sender, window: hub.window(), is_live: Arc::default() };
         let (arrived, confirming, refilling, ticks, silent_ticks) = Default::default();
         Self {
             hub,
@@ -171,9 +178,9 @@ impl Feeds {
             _ = self.calls.recv_many(&mut self.arrived, CALLS_PER_TURN) => {}
             () = std::future::ready(()), if self.hub.has_work() => {}
         }
-        let live = self.end_unless_live();
+        let refusal = self.end_unless_live();
         for call in self.arrived.drain(..) {
-            match (call, &live) {
+            match (call, &refusal) {
                 (Call::Open(Opening { outlet, .. }) | Call::Mark(outlet, _), Some(refusal)) => {
                     outlet.refuse(refusal.clone());
                 }
@@ -192,7 +199,9 @@ impl Feeds {
 
     /// Gives the reason, if there is one.
     fn end_unless_live(&mut self) -> Option<Refusal> {
-        self.require_live().inspect_err(|refusal| self.hub.end_all(refusal)).err()
+        let live = self.require_live().inspect_err(|refusal| self.hub.end_all(refusal));
+        self.entrance.is_live.store(live.is_ok(), Relaxed);
+        live.err()
     }
 
     fn meet_needs(&mut self) {

@@ -9,7 +9,7 @@ use tidewater_replica::{Error, Options, feed_server};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use wire::stream::{Request, Response, Resume};
-use wire::{KEYS, Key, LedgerId, Refusal, Topic, View};
+use wire::{KEYS, Key, LedgerId, Refusal, Role, Topic, View};
 
 use super::backlogs::start_gateway;
 use super::{CROWD, member, snapshot, touch_each, update};
@@ -286,12 +286,18 @@ async fn a_server_that_was_cut_off_for_longer_than_replicas_keep_blocks_starts_a
     let mut feed = venue.follow(0, Request::Subscribe { topic: topic(), resume: None }).await;
     let Response::Snapshot { at, .. } = next(&mut feed).await else { panic!() };
     let (group, server) = (&venue.group, &venue.servers[0].machine);
+    let role = async || match venue.connect(0).await.call(&Request::Status).await {
+        Some(Response::Status(status)) => status.role,
+        other => panic!("{other:?} is not a status"),
+    };
     group.seats.iter().for_each(|it| group.world.cut(&it.machine, server));
     assert!(matches!(next(&mut feed).await, Response::Refused(Refusal::Unavailable { .. })));
+    assert_eq!(role().await, Role::CatchingUp);
     group.run(&alice(), add(me, 1)).await;
     pass(15_000).await;
     group.world.heal();
     pass(5_000).await;
+    assert_eq!(role().await, Role::Follower);
     let mut feed =
         venue.follow(0, Request::Resume { topic: topic(), from: Resume::after(0, at) }).await;
     assert_eq!(snapshot(&mut feed).await, (1, counter(1)));
