@@ -32,6 +32,7 @@ mod feed;
 mod feed_servers;
 mod feeds;
 mod finder;
+mod gate;
 mod identify;
 mod key_memory;
 mod lanes;

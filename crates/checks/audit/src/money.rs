@@ -65,6 +65,14 @@ impl Money {
         self.venue.proceeds()
     }
 
+    pub fn corrections(&self) -> impl BorshSerialize {
+        self.venue.corrections()
+    }
+
+    pub fn read_corrections(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        self.venue.read_corrections(bytes)
+    }
+
     pub fn read_proceeds(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
         self.venue.read_proceeds(bytes)
     }
@@ -86,6 +94,16 @@ impl Money {
         self.venue.read_overtimes(bytes)?;
         let given = Vec::<Option<Overtime>>::deserialize(bytes)?;
         self.collateral.iter_mut().zip(given).for_each(|(ledger, it)| ledger.overtime = it);
+        Ok(())
+    }
+
+    pub fn gates(&self) -> impl BorshSerialize {
+        Vec::from_iter(self.collateral.iter().map(|it| &it.gate))
+    }
+
+    pub fn read_gates(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
+        let gates = Vec::deserialize(bytes)?;
+        self.collateral.iter_mut().zip(gates).for_each(|(ledger, gate)| ledger.gate = gate);
         Ok(())
     }
 

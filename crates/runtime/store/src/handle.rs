@@ -11,6 +11,7 @@ use host::{Host, Worker};
 use tokio::sync::oneshot;
 
 use crate::deleted::is_any_deleted;
+use crate::draft::PartDraft;
 use crate::index::Source;
 use crate::janitor::Janitor;
 use crate::part::PartWriter;
@@ -241,6 +242,12 @@ impl Store {
     /// Writes and syncs a part for snapshots to come. Blocks.
     pub fn write_part(&self, contents: impl Into<Packed>) -> Result<Part> {
         self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor)?.fill(contents.into()))
+    }
+
+    /// Makes the file for a part that is written as its contents come. Blocks.
+    pub fn begin_part(&self) -> Result<PartDraft> {
+        let writer = self.shared.guard(|| PartWriter::create(&self.shared, &self.janitor))?;
+        Ok(PartDraft::new(self.shared.clone(), writer))
     }
 
     /// Starts a copy of another store's snapshot. Blocks.

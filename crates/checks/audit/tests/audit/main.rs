@@ -1,12 +1,14 @@
 //! The audit against the real ledgers: honest histories are clean, and each doctored one is caught.
 
 mod backing;
+mod corrections;
 mod crashes;
 mod doctored;
 mod expiries;
 mod extremes;
 mod falls;
 mod false_alarms;
+mod gate;
 mod honest;
 mod losses;
 mod margin_to_free;
