@@ -1,5 +1,7 @@
 # Credits that wait for no follower
 
+[Feed servers](feed-servers.md) have since replaced this.
+
 **Problem.** In `cascade`, the slowest locks waited longest for their feeds. A client reads [two followers](path-of-a-lock.md), and at times both are behind in executing.
 At p99, a block was executed 27 ms after its cut on the quickest replica, but 40 ms after on the leader, and 114 ms after on the slowest follower.
 

@@ -67,23 +67,4 @@ None of these was timed.
 5. After five old disks with no restore, an observer notices the fork only if it has a record of the block that it is seeded at.
 6. `status` and the drill's scenarios know nothing of observers' faults. The simulator keeps all records whole, so it never meets summaries.
 
-## Feed servers, as designed
-
-**The stream.** After the commit, one thread on each voter encodes a block's events into 256 slices by account, and one for markets, prices and links.
-Each topic lies in one slice, so its order holds. Empty blocks are sent too. Voters keep 10 s of these bytes, or 20 paces if longer, counted in heights.
-Only listed feed servers read voters, since forty gateways would take 9.5 GB/s. Further gateways read the same stream, or single topics, from a feed server.
-
-A feed server reads the leader and one follower, and takes whichever copy first continues its last block. It replaces a lagging source, and no subscriber moves.
-If two copies differ, or a restore arrives, it discards its blocks and ends its feeds. It links each event to its topic's previous one, so a resume reads only that topic. Live blocks go before openings.
-
-**Snapshots.** To open a feed:
-
-1. Choose the earliest acceptable block. It is no earlier than the subscriber's position, or the oldest block kept. For direct clients, whose snapshots are linearizable, one shared read at a voter supplies it.
-2. Ask an observer for the view at that block or later.
-3. Wait until the stream has the answer's block, with the same term and stamp.
-4. Send the snapshot, and then the topic's linked events after it.
-
-If no observer answers in 2 s, a follower does, at a fixed maximum rate. After a restart, feed servers and voters refill their 10 s from an observer, which encodes them from its records.
-
-**Direct clients** keep `Subscribe`, `Resume` and `Mark`. The new client prefers feed servers, and falls back to followers.
-Voters serve feeds with the same crate. Once version 6 is active and feed servers are listed, they do so at low priority, for 65,536 feeds by default.
+[Feed servers](feed-servers.md) take their snapshots from observers.
