@@ -1015,9 +1015,9 @@ export interface paths {
         get?: never;
         put?: never;
         /**
-         * Make the shedding of orders final
-         * @description An order that opens risk, and that a replica's list names, has not run and never will. One that no
-         *     list names has run, or could not be revoked: ask again after its deadline, and then for its outcome.
+         * Which shed orders can never run, signed by a replica
+         * @description An order that opens risk, and that a list names, has not run and never will. One that no list names has
+         *     run, or still can: ask again after a later cancel of its session or its deadline, and then for its outcome.
          */
         post: operations["revoke"];
         delete?: never;
@@ -3029,6 +3029,17 @@ export interface components {
             /** @description Prices are multiples of this. `tick` × `lot` is a whole number of micro-dollars. */
             tick: components["schemas"]["Price"];
         };
+        /** @description One part of an [`Operation::SetMarkets`]. */
+        MarketChange: {
+            market: components["schemas"]["Market"];
+            /** @enum {string} */
+            type: "terms";
+        } | {
+            market: components["schemas"]["MarketId"];
+            status: components["schemas"]["MarketStatus"];
+            /** @enum {string} */
+            type: "status";
+        };
         /** @description One position, at its mark. */
         MarketFigures: {
             maintenance_margin: components["schemas"]["Rate"];
@@ -3348,6 +3359,13 @@ export interface components {
             to: components["schemas"]["Key"];
             /** @enum {string} */
             type: "assign_deposit";
+        } | {
+            changes: components["schemas"]["MarketChange"][];
+            /** @enum {string} */
+            type: "set_markets";
+        } | {
+            /** @enum {string} */
+            type: "halt_all";
         };
         /**
          * @description Why an open order changed.
@@ -3430,7 +3448,7 @@ export interface components {
             /** @description When it last changed. Orders that end in one block get successive microseconds. */
             updated: components["schemas"]["Stamp"];
         };
-        /** @description What revokes one order. The order's request id ends with a hash of it, so only its signer knows it. */
+        /** @description What revoked one order in version 5. The order's request id ended with a hash of it. */
         OrderSecret: string;
         /** @enum {string} */
         OrderStatus: "open" | "filled" | "cancelled" | "unknown";
@@ -4585,10 +4603,7 @@ export interface components {
          * @enum {string}
          */
         ReturnCause: "supply_cap" | "unlisted_asset" | "too_many_claims" | "too_small";
-        /**
-         * @description Names an order: by its digest in version 4, and from version 5 by its secret. A collision would only
-         *     refuse another.
-         */
+        /** @description Names an order: by its digest in version 4, and by its secret in version 5. */
         Revocation: {
             deadline: components["schemas"]["Stamp"];
             digest: components["schemas"]["DigestPrefix"];
@@ -4597,8 +4612,8 @@ export interface components {
             orders: components["schemas"]["CommandId"][];
             /** @description The identities that you can check, as for an outcome. */
             replicas: components["schemas"]["Key"][];
-            /** @description One for each order. */
-            secrets: components["schemas"]["OrderSecret"][];
+            /** @description Ignored. Clients of 0.4.0 send one for each order. */
+            secrets?: components["schemas"]["OrderSecret"][];
         };
         Revoked: {
             /** @description They may name other callers' orders too. */
@@ -4812,7 +4827,7 @@ export interface components {
         };
         /**
          * @description One replica's word that no command with any of these ids has run at the venue, and that none which
-         *     opens risk ever can. It says nothing of other commands.
+         *     opens risk ever can. From version 6, nor can any that places or amends. It says nothing of others.
          */
         SignedRevocations: {
             /** @description The SHA-256 hash of each encoded id. */
@@ -5367,6 +5382,7 @@ export type ListedReporter = components['schemas']['ListedReporter'];
 export type Listings = components['schemas']['Listings'];
 export type Margin = components['schemas']['Margin'];
 export type Market = components['schemas']['Market'];
+export type MarketChange = components['schemas']['MarketChange'];
 export type MarketFigures = components['schemas']['MarketFigures'];
 export type MarketId = components['schemas']['MarketId'];
 export type MarketName = components['schemas']['MarketName'];
@@ -10205,7 +10221,7 @@ export interface operations {
             };
         };
         responses: {
-            /** @description Make the shedding of orders final */
+            /** @description Which shed orders can never run, signed by a replica */
             200: {
                 headers: {
                     [name: string]: unknown;

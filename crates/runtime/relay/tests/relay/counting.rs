@@ -63,7 +63,7 @@ impl Rules for Counting {
                 [Flow::ALL.into_iter().find(is_next).expect("the next of its lane") as usize] += 1;
         }
         for command in commands {
-            let Action::FundPool { asset, amount } = command.action else { unreachable!() };
+            let Action::FundPool { asset, amount } = command.action else { continue };
             let (flow, sent) = (Flow::ALL[asset.index()], &mut self.sent[asset.index()]);
             (*sent..*sent + amount.0)
                 .for_each(|number| context.send(flow.ends().1, flow.message(number)));
