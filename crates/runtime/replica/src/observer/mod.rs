@@ -22,15 +22,14 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use wire::{
-    Deployment, Fingerprint, LedgerId, Refusal, ReplicaId, ReplicaStatus, Role, SecretKey,
-    ServerInfo, Stamp,
+    Deployment, Fingerprint, LedgerId, Refusal, ReplicaStatus, Role, SecretKey, ServerInfo, Stamp,
 };
 
 use self::comparison::{Comparison, Verdict};
 use crate::execute::{Head, Outputs, Progress};
 use crate::metrics::Metrics;
 use crate::records::Archive;
-use crate::serve::{Exports, Listening, Server, listen, start_desk};
+use crate::serve::{Exports, Listening, Server, listen, seatless_status, start_desk};
 use crate::standby::{self, Observing, Standby};
 use crate::{Error, Options, monitor};
 
@@ -179,21 +178,10 @@ impl Observer {
         }
     }
 
-    /// It has no seat, and knows no leader.
     fn describe(&self) -> ReplicaStatus {
         let executed = self.head.borrow().as_ref().map(|head| head.block).unwrap_or_default();
-        ReplicaStatus {
-            ledger: self.config.ledger,
-            replica: ReplicaId(self.number as u8),
-            role: if self.is_sound.load(Relaxed) { Role::Follower } else { Role::CatchingUp },
-            term: executed.term,
-            leader: None,
-            executed,
-            waiting_for: vec![],
-            lacks_link_key: false,
-            lost_data: false,
-            damaged_files: vec![],
-        }
+        let role = if self.is_sound.load(Relaxed) { Role::Follower } else { Role::CatchingUp };
+        seatless_status(self.config.ledger, self.number, role, executed)
     }
 }
 

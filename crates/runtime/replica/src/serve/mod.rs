@@ -6,6 +6,7 @@ mod evidence;
 mod exports;
 pub mod feeds;
 mod forwarding;
+mod handler;
 mod listener;
 mod log;
 mod reads;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 pub use calls::Calls;
 pub use exports::{Exports, Reserved, export};
 pub use forwarding::Forwarding;
+pub use handler::{Handler, seatless_status};
 pub use listener::{Accepted, Listening, listen};
 pub use reads::{Reads, start_desk, start_reads};
 pub use server::Server;
@@ -38,6 +40,8 @@ pub struct Services {
     pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
     pub feeds: feeds::Entrance,
+    /// Where the feeds' task runs.
+    pub feeding: tokio::runtime::Handle,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,

@@ -1,8 +1,8 @@
 //! Feeds: snapshots, numbering, and resuming elsewhere.
 
 pub mod backlogs;
-mod credits;
-mod races;
+mod faults;
+mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
