@@ -1,31 +1,30 @@
 //! Serves the binary stream of [`wire::stream`].
 
-mod backlog;
-mod catch_up;
+mod calls;
 mod deliveries;
 mod evidence;
 mod exports;
-mod feeds;
+pub mod feeds;
 mod forwarding;
 mod listener;
 mod log;
 mod reads;
-mod recent;
+pub mod records;
 mod revocations;
+mod server;
 mod servers;
 mod session;
 mod streams;
-mod subscribers;
 
 use std::sync::Arc;
 
-use tokio::sync::mpsc::UnboundedSender;
-
-pub use exports::Exports;
-pub use feeds::{FeedNews, run as run_feeds};
+pub use calls::Calls;
+pub use exports::{Exports, Reserved, export};
 pub use forwarding::Forwarding;
-pub use listener::listen;
-pub use reads::start_reads;
+pub use listener::{Accepted, Listening, listen};
+pub use reads::{Reads, start_desk, start_reads};
+pub use server::Server;
+pub use session::run as run_session;
 
 use crate::connection::Reply;
 use crate::node::Node;
@@ -39,13 +38,13 @@ pub struct Services {
     pub lead: lead::Entrance,
     pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
-    pub feeds: UnboundedSender<FeedNews>,
+    pub feeds: feeds::Entrance,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
     pub archive: Arc<Archive>,
-    pub exports: Exports,
+    pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
-    pub seeds: host::turns::Turns,
+    pub seeds: admission::turns::Turns,
     pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
 }

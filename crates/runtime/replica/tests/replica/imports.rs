@@ -10,7 +10,6 @@ const SHARED: &[&str] = &[
     "config",
     "connection",
     "error",
-    "fair",
     "fingerprint",
     "limits",
     "metrics",
@@ -32,6 +31,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("monitor", &["execute", "node"]),
     ("serve", &["execute", "node", "peers", "records", "lead", "sign", "notices"]),
     ("standby", &["execute", "monitor"]),
+    ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     (
         "routes",
         &["execute", "node", "peers", "attest", "credits", "records", "lead", "sign", "serve"],
