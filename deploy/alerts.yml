@@ -150,7 +150,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot keep records"
-          action: "Free space on its disk before its log fails too, or lower --records-mib."
+          action: "Free space on its disk before its copy of the log fails too, or lower its --records-mib."
+      - alert: TidewaterRecordsHaveGap
+        expr: tidewater_record_gaps > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The observer at {{ $labels.instance }} lacks the records of some blocks"
+          action: "It copies them from the other observer, so check that it reaches that one. If both lack them, they are lost, and this passes when the gap is pruned."
       - alert: TidewaterObserverSilent
         expr: max by (ledger) (tidewater_observers_following) < max by (ledger) (tidewater_observers_listed) and max by (ledger) (tidewater_observers_following) > 0
         for: 1m
@@ -307,7 +314,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          action: "Start it again. Its history loses what the replicas discard meanwhile; see tidewater_history_kept_seconds."
+          action: "Start it again. Its history loses what the observers discard meanwhile; see tidewater_history_kept_seconds."
       - alert: TidewaterUnbacked
         expr: tidewater_gateway_unbacked > 0
         labels: { severity: critical }
@@ -334,14 +341,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind {{ $labels.ledger }}, over a quarter of what the replicas keep"
-          action: "Give it a faster disk, or give the replicas more room with --summaries-mib."
+          action: "Give it a faster disk, or give the observers more room with --summaries-mib."
       - alert: TidewaterHistoryKeptBriefly
         expr: max by (ledger) (tidewater_history_kept_seconds) < 3600 and min by (ledger) (tidewater_summary_bytes / tidewater_summary_bytes_max) > 0.8
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "A history that is down for {{ $value | humanizeDuration }} loses blocks of {{ $labels.ledger }}"
-          action: "Free space on the replicas' disks, or raise --summaries-mib."
+          action: "Free space on the observers' disks, or raise their --summaries-mib."
       - alert: TidewaterHistoryGap
         expr: tidewater_gateway_history_gaps > min_over_time(tidewater_gateway_history_gaps[1d]) or time() - tidewater_gateway_history_gap_found_seconds < 86400
         labels: { severity: critical }

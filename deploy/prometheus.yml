@@ -1,4 +1,4 @@
-# An example. List each ledger's five `metrics_address`es and its standby under its name, and every gateway.
+# An example. List each ledger's five `metrics_address`es, its observers and its standby under its name, and every gateway.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -10,6 +10,10 @@ scrape_configs:
     static_configs:
       - labels: { ledger: tidewater }
         targets: [venue-0:7102, venue-1:7102, venue-2:7102, venue-3:7102, venue-4:7102]
+  - job_name: tidewater-observer
+    static_configs:
+      - labels: { ledger: tidewater }
+        targets: [venue-observer-0:7112, venue-observer-1:7112]
   - job_name: tidewater-standby
     static_configs:
       - labels: { ledger: tidewater }

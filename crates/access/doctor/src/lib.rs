@@ -8,6 +8,7 @@ mod caps;
 mod closed;
 mod ledgers;
 mod links;
+mod servers;
 #[cfg(test)]
 mod tests;
 mod venue;
@@ -26,6 +27,7 @@ use wire::*;
 pub use backing::check_backing;
 pub use caps::UncoveredCap;
 pub use ledgers::blockers_to_stopping;
+pub use servers::{Server, ServerFacts, ServerRole, ServerState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -69,6 +71,7 @@ pub struct LedgerFacts {
     pub name: String,
     /// By seat: what the replica said, or why it said nothing.
     pub replicas: Vec<Result<ReplicaStatus, String>>,
+    pub servers: ServerFacts,
     pub versions: VersionSurvey,
     pub view: Option<Box<LedgerView>>,
     pub link_keys: Option<Box<LinkKeys>>,
@@ -148,6 +151,9 @@ impl Facts {
             let (ledger, listed) =
                 (&self.ledgers[id.index()], &self.deployment.ledgers[id.index()]);
             findings.extend(ledgers::check(ledger, listed, &self.deployment.protocol));
+            if !self.deployment.is_rehearsal() {
+                findings.extend(servers::check(ledger));
+            }
             findings.extend(closed::check(self, id));
         }
         findings.extend(self.unlisted_ledgers());
@@ -277,12 +283,12 @@ impl LedgerFacts {
         let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
         let shortfalls =
             async { if is_venue { within(wait, ledger.shortfalls(None)).await } else { None } };
-        let (overview, (supply, shortfalls), statuses, (keys, reporters), versions) = join5(
+        let (overview, (supply, shortfalls), statuses, (keys, reporters), (versions, servers)) = join5(
             within(wait, timed),
             join(supply, shortfalls),
             ledger.current_statuses(wait),
             join(keys, reporters),
-            versions,
+            join(versions, ServerFacts::gather(ledger, wait)),
         )
         .await;
         let is_restored = overview.as_ref().is_some_and(|(it, _)| !it.value.restores.is_empty());
@@ -292,6 +298,7 @@ impl LedgerFacts {
         let unreturned = if may_keep { within(wait, ledger.unreturned()).await } else { None };
         Self {
             versions,
+            servers,
             unreturned: unreturned.map(|it| it.value).unwrap_or_default(),
             reopening: reopening.and_then(|it| it.value),
             link_keys: keys.map(|it| it.value),

@@ -9,6 +9,15 @@ fn unminted(asset: &Asset) -> Supply {
     Supply { asset: asset.clone(), minted, free, locked, pool }
 }
 
+/// Two observers that say `status`, and that every replica lists.
+fn observed(ledger: LedgerId, status: ReplicaStatus) -> ServerFacts {
+    let observers = Vec::from_iter((0..2).map(|it| fixtures::observer(ledger, it).1));
+    let server = |info| Server { role: ServerRole::Observer, info, status: Ok(status.clone()) };
+    let servers = observers.iter().cloned().map(server).collect();
+    let list = LedgerServers { observers, feed_servers: vec![] };
+    ServerFacts { servers, lists: vec![Some(list); KEYS] }
+}
+
 fn healthy() -> Facts {
     let deployment = fixtures::deployment(1);
     let ledger = |id: LedgerId| {
@@ -41,6 +50,7 @@ fn healthy() -> Facts {
         LedgerFacts {
             versions: VersionSurvey { active: Some(4), supported: vec![Some(4); 5] },
             name: info.name.clone(),
+            servers: observed(id, status(1)),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
             statement: None,

@@ -14,6 +14,7 @@ pub mod proposal;
 pub mod rehearsal;
 pub mod reopening;
 pub mod repair;
+pub mod servers;
 mod staging;
 
 pub use card::Card;

@@ -132,13 +132,6 @@ pub trait StateMachine: Send + Sync + 'static {
         Box::pin(async { Ok(()) })
     }
 
-    /// The last index that it could be restored at without a gap in whatever it keeps of its past,
-    /// if it keeps anything. A later snapshot is then fetched only if it cannot be done without.
-    /// What it keeps was durable up to the index of its own snapshot, which is `_saved`.
-    fn history_end(&self, _saved: Option<u64>) -> BoxFuture<'_, Option<u64>> {
-        Box::pin(async { None })
-    }
-
     /// Asked for once: something to call with each block as it enters this replica's log, so that
     /// checking it overlaps its commit. Such a block may never commit, and `apply` may bring
     /// blocks that were not previewed. A position always names the same block.

@@ -45,6 +45,24 @@ Example:
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// On an observer's or a feed server's machine: make its key, and write its public card
+    #[command(after_help = "\
+Example:
+  tidewater init server --keys keys --host o0.example.net --out observer-0.card")]
+    Server {
+        /// The folder for its secret key
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+        /// The name or address at which everyone reaches it
+        #[arg(long)]
+        host: String,
+        /// The port for its clients. The next is for metrics
+        #[arg(long, default_value_t = 7111)]
+        port: u16,
+        /// Where to write its card
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
     /// Write the charter of a collateral ledger. One that joins after the founding names no assets
     #[command(after_help = "\
 Example:
@@ -130,6 +148,12 @@ impl Init {
                 let card = Card::for_new_replica(&folder, &host, port, &out)?;
                 let (keys, out) = (folder.0.display(), out.display());
                 output.show(&card, format!("The secret keys stay in {keys}. Share {out}."))
+            }
+            Step::Server { keys, host, port, out } => {
+                let folder = keys::Folder(keys);
+                let card = operations::servers::make_card(&folder, &host, port, &out)?;
+                let (keys, out) = (folder.0.display(), out.display());
+                output.show(&card, format!("The secret key stays in {keys}. Share {out}."))
             }
             Step::Ledger { party, issuer: None, .. } => party.write(None, vec![], output),
             Step::Ledger { party, stable, volatile, issuer: Some(issuer) } => {

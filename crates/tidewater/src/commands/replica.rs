@@ -1,7 +1,7 @@
 //! `tidewater replica`.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cluster::{keys, servers_file};
@@ -9,7 +9,7 @@ use host::Host;
 use operations::proposal::Proposal;
 use replica::limits::{CONNECTIONS_MIN, FILES_RESERVED, connections_within};
 use rustix::process::{Resource, getrlimit};
-use wire::{KEYS, LedgerId, ReplicaId, Span};
+use wire::{Deployment, KEYS, LedgerId, OBSERVERS_MIN, ReplicaId, Span};
 
 use crate::arithmetic::require_overflow_checks;
 use crate::failure::{Failure, Outcome};
@@ -34,7 +34,7 @@ pub struct Replica {
     /// The folder with its identity.key and link*.key
     #[arg(long, value_name = "DIR")]
     keys: PathBuf,
-    /// The folder for its log, snapshots and records
+    /// The folder for its log and snapshots
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Write the ledger's first state and exit. Only for a new deployment, never for a lost disk
@@ -49,13 +49,6 @@ pub struct Replica {
     /// How long a leader may be silent before it is replaced; keep it above the round trip
     #[arg(long, value_name = "DURATION", default_value_t = replica::Options::default().tuning.silence.into())]
     silence: Span,
-    /// How much disk the newest records may take, in MiB
-    #[arg(long, value_name = "MIB", default_value_t = (replica::Options::default().records_bytes_max >> 20) as u32)]
-    records_mib: u32,
-    /// How much disk the summaries of older records may take, which a history catches up from
-    /// [default: a tenth of the free disk]
-    #[arg(long, value_name = "MIB")]
-    summaries_mib: Option<u32>,
     /// How much disk may hold the log that an observer has yet to copy
     /// [default: 2 GiB and a tenth of the free disk]
     #[arg(long, value_name = "MIB")]
@@ -85,14 +78,15 @@ impl Replica {
             keys::read(&path)?; // Later reads pass over a bad file in silence.
         }
         let (ledger, replica) = (ledger_named(&deployment, &self.ledger)?, ReplicaId(self.replica));
+        if !self.found {
+            require_observers(&deployment, ledger, &self.deployment.path)?;
+        }
         let identity = keys::read(&key_folder.identity_path())?;
         if let Some(path) = &self.proposal {
             let proposal = Proposal::read(path, &deployment)?;
             proposal.seat_successor(&mut deployment, (ledger, replica), identity.public())?;
         }
         let mut options = replica::Options { bind: self.bind, ..Default::default() };
-        options.records_bytes_max = u64::from(self.records_mib) << 20;
-        options.summaries_bytes_max = self.summaries_mib.map(|mib| u64::from(mib) << 20);
         options.tuning.held_bytes_max = self.held_mib.map(|mib| u64::from(mib) << 20);
         options.connections_max = connections_max()?;
         options.tuning.silence = self.silence.into();
@@ -107,6 +101,21 @@ impl Replica {
             options,
         })
     }
+}
+
+/// A replica keeps no records, so without observers they would be lost. They need not be running yet.
+fn require_observers(deployment: &Deployment, ledger: LedgerId, file: &Path) -> Outcome {
+    let listed = deployment.servers_of(ledger).observers.len();
+    if listed >= OBSERVERS_MIN || deployment.is_rehearsal() {
+        return Ok(());
+    }
+    let (name, list) = (&deployment.ledgers[ledger.index()].name, servers_file::path_beside(file));
+    let why = format!(
+        "{name} needs {OBSERVERS_MIN} observers to keep its records, and {} lists {listed}; add them \
+         with `tidewater operator servers add`, as in the runbook's \"Run observers\"",
+        list.display()
+    );
+    Err(Failure::bad_input("too_few_observers", why))
 }
 
 /// Leaves the disk its share of this process's open files.

@@ -93,10 +93,6 @@ impl State {
         self.store.snapshot().is_some_and(|own| has_skipped(own.last().term, last.term))
     }
 
-    pub async fn history_end(&self) -> Option<u64> {
-        self.machine.history_end(self.store.snapshot().map(|own| own.last().index)).await
-    }
-
     async fn load(&mut self, file: store::Snapshot) -> io::Result<()> {
         let (began, meta) = (Instant::now(), labelled(&file)?);
         let (saved, has_hash) = (Saved::from(&file), file.header().hash.is_some());

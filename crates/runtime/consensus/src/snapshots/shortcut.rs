@@ -10,7 +10,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use store::{Snapshot, Store};
@@ -112,17 +112,15 @@ pub(crate) async fn take(
         let asking = ask_for_offer(node, seat, held, has_backlog);
         Some((seat, timeout(node.config.tuning.silence, asking).await.ok()??))
     };
-    let (offers, history_end) =
-        join(join_all(node.peers.seats().map(ask)), state.history_end()).await;
+    let offers = join_all(node.peers.seats().map(ask)).await;
     let term = folder::ballot(store)?.map_or(0, |ballot| ballot.term);
     let is_of_this_history = |(_, offer): &(Seat, Offer)| !has_skipped(offer.last().term, term);
     let mut offers: Vec<_> = offers.into_iter().flatten().filter(is_of_this_history).collect();
     offers.retain(|(_, offer)| is_plausible(node, &offer.manifest.header));
     let logged = folder::last(store).map(|last| last.index);
-    if let Some(end) = history_end
-        && offers.iter().any(|(_, offer)| offer.purged <= logged)
-    {
-        offers.retain(|(_, offer)| offer.last().index <= end && !state.disowns_for(offer.last()));
+    // Executing a restore's first blocks leaves a base for observers, and an export for the audit.
+    if offers.iter().any(|(_, offer)| offer.purged <= logged) {
+        offers.retain(|(_, offer)| !state.disowns_for(offer.last()));
     }
     let Some((seat, offer)) = offers.into_iter().max_by_key(|(_, offer)| offer.last()) else {
         return Ok(());

@@ -39,8 +39,6 @@ pub struct Delivered {
     /// Whether its cuts go wrong after they are hashed.
     pub garbles_cuts: bool,
     pub is_disowned: bool,
-    /// The last index of the records that it claims to keep.
-    pub history_end: Option<u64>,
     /// The last cut's number, and how many blocks there were then.
     last_cut: (usize, usize),
     sink: Option<Cuts>,
@@ -129,10 +127,6 @@ impl StateMachine for List {
 
     fn checker(&self) -> tidewater_consensus::Checker {
         |saved| load(saved).is_ok()
-    }
-
-    fn history_end(&self, _: Option<u64>) -> BoxFuture<'_, Option<u64>> {
-        future::ready(self.0.lock().history_end).boxed()
     }
 
     fn disown(&mut self, _: Disowned) -> BoxFuture<'_, io::Result<()>> {

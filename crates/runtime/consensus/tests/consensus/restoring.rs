@@ -307,7 +307,7 @@ async fn a_running_replica_gives_up_what_it_executed_after_its_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_survivor_that_restarts_keeps_its_records_if_its_log_leads_past_the_restore() {
+async fn a_survivor_that_restarts_disowns_nothing_if_its_log_leads_past_the_restore() {
     let tuning = Tuning { log_kept_bytes: 3_000_000, ..Tuning::default() };
     let mut group = Group::tuned(10, tuning).await;
     let (backup, mut blocks) = (group.machine(0).disk_image(), group.blocks(0));
@@ -319,10 +319,8 @@ async fn a_survivor_that_restarts_keeps_its_records_if_its_log_leads_past_the_re
     fill(&group, &mut blocks, 60).await;
     group.settle(&blocks).await;
 
-    let last = group.consensus(4).progress().committed_index;
     group.kill(4);
     group.start(4).await;
-    group.replica(4).list.0.lock().history_end = Some(last);
     group.settle(&blocks).await;
     assert!(!group.replica(4).list.0.lock().is_disowned);
 }

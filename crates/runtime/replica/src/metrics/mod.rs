@@ -61,7 +61,9 @@ pub struct Metrics {
     pub attestations_missed: Counter,
     pub forged_commands: Counter,
     pub connections_cut: Counter,
+    /// Only an observer shows these.
     pub records: Records,
+    pub old_record_bytes: Gauge,
     pub connections: Gauge,
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
@@ -153,7 +155,12 @@ impl Metrics {
                 "connections_cut",
                 "Connections ended for reading too slowly, or to make room",
             ),
-            records: Records::default().registered(add),
+            records: Records::default(),
+            old_record_bytes: metric(
+                add,
+                "old_record_bytes",
+                "Records from before its upgrade from 0.4.0, which two observers have yet to copy",
+            ),
             connections: metric(add, "connections", "Open client connections"),
             feeds: metric(add, "feeds", "Open feeds"),
             waiting_bytes: metric(

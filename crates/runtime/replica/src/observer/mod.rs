@@ -81,7 +81,7 @@ async fn start<R: Rules>(
     let (number, own) = config.own()?;
     let Config { deployment, ledger, identity, folder, options } = config;
     let config = standby::config_for_execution(deployment, ledger, identity, folder);
-    let (config, outputs) = (crate::Config { options, ..config }, standby::outputs());
+    let (config, outputs) = (crate::Config { options, ..config }, Outputs::default());
     let (outvoted, verdicts) = mpsc::channel(1);
     let observer = Arc::new(Observer {
         host: host.clone(),

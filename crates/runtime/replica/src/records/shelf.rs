@@ -85,11 +85,7 @@ impl Shelf {
     /// Keeps the records up to block `last`, which the next will follow, and drops the later ones.
     /// `bytes_max` sets the size of each file.
     pub fn open(folder: Arc<dyn Folder>, bytes_max: u64, last: u64) -> io::Result<Self> {
-        let mut segments = VecDeque::new();
-        for after in folder.list()?.iter().filter_map(|name| segment::parse_name(name)) {
-            segments
-                .push_back(Segment { after, size: folder.open(&segment::name(after))?.size()? });
-        }
+        let segments = segments_in(&*folder)?.into();
         let mut shelf = Self { folder, bytes_max, segments, appending: None, last, unsynced: 0 };
         while let Some(ahead) = shelf.segments.pop_back_if(|segment| segment.after >= last) {
             shelf.remove(ahead)?;
@@ -242,18 +238,9 @@ impl Shelf {
     }
 }
 
-/// Cuts off what cannot be read at the end of the newest file, unless that was synced with block
-/// `saved`. A shelf that is opened at a later block would take it for damage.
-pub fn drop_torn_end(folder: &dyn Folder, saved: u64) -> io::Result<()> {
-    let Some(after) = newest_in(folder)? else { return Ok(()) };
-    let file = folder.open(&segment::name(after))?;
-    let size = file.size()?;
-    let (number, end) = end_by(&*file, size, u64::MAX)?.unwrap_or((after, START));
-    if number >= saved && end < size && Format::of(&*file).is_some() {
-        file.resize(end)?;
-        file.sync()?;
-    }
-    Ok(())
+fn segments_in(folder: &dyn Folder) -> io::Result<Vec<Segment>> {
+    let sized = |after| Ok(Segment { after, size: folder.open(&segment::name(after))?.size()? });
+    folder.list()?.iter().filter_map(|name| segment::parse_name(name)).map(sized).collect()
 }
 
 /// The block that the newest file in `folder` follows.
@@ -318,6 +305,28 @@ impl Bookmark {
 }
 
 impl Contents {
+    /// What `folder` holds, which this leaves as it is.
+    pub fn of(folder: Arc<dyn Folder>) -> io::Result<Self> {
+        let (segments, last) = (segments_in(&*folder)?, last_in(&*folder)?.unwrap_or(0));
+        Ok(Self { folder, segments, last })
+    }
+
+    /// Deletes each file that `is_unneeded`, given the block before it and the last that it may hold.
+    pub fn delete_files(&mut self, is_unneeded: impl Fn(u64, u64) -> bool) -> io::Result<()> {
+        let mut place = 0;
+        while let Some(&Segment { after, .. }) = self.segments.get(place) {
+            if is_unneeded(after, self.segments.get(place + 1).map_or(self.last, |it| it.after)) {
+                match self.folder.remove(&segment::name(after)) {
+                    Err(error) if error.kind() != NotFound => return Err(error),
+                    _ => self.segments.remove(place),
+                };
+            } else {
+                place += 1;
+            }
+        }
+        Ok(())
+    }
+
     /// No record is held of this block, or of earlier ones.
     pub fn oldest(&self) -> u64 {
         self.segments.first().map_or(self.last, |segment| segment.after)

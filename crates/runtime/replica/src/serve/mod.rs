@@ -8,6 +8,7 @@ pub mod feeds;
 mod forwarding;
 mod listener;
 mod log;
+mod past;
 mod reads;
 pub mod records;
 mod revocations;
@@ -22,6 +23,7 @@ pub use calls::Calls;
 pub use exports::{Exports, Reserved, export};
 pub use forwarding::Forwarding;
 pub use listener::{Accepted, Listening, listen};
+pub use past::delete_copied;
 pub use reads::{Reads, start_desk, start_reads};
 pub use server::Server;
 pub use session::run as run_session;
@@ -29,7 +31,7 @@ pub use session::run as run_session;
 use crate::connection::Reply;
 use crate::node::Node;
 use crate::notices::Noticeboard;
-use crate::records::Archive;
+use crate::records::Inherited;
 use crate::{lead, sign};
 
 /// Everything that a connection can call on.
@@ -41,7 +43,7 @@ pub struct Services {
     pub feeds: feeds::Entrance,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
-    pub archive: Arc<Archive>,
+    pub inherited: Arc<Inherited>,
     pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,

@@ -39,7 +39,6 @@ impl Sender {
     /// restores as this server, or block `after` may not be the same block to both.
     pub async fn summaries(self, after: u64, restored: Option<Stamp>) -> Refusal {
         let (mut bookmark, mut heads) = (SummaryBookmark::new(after), self.server.head().clone());
-        let last_restore = |head: &Head| head.restores.last().map(|restore| restore.stamp);
         let differs =
             |head: &Option<Head>| head.as_ref().is_some_and(|it| last_restore(it) != restored);
         let Err(refusal): Result<Infallible, _> = async {
@@ -51,14 +50,7 @@ impl Sender {
                     read = self.archive.read_summaries(&mut bookmark) => read,
                 };
                 // A block's head is published before its record, so none of a later restore slips by.
-                if let Some(head) =
-                    heads.borrow().as_ref().filter(|it| last_restore(it) != restored)
-                {
-                    if last_restore(head) > restored {
-                        self.reply.send(Response::Restores(head.restores.clone()));
-                    }
-                    return Err(Refusal::unavailable("this server's last restore is another"));
-                }
+                heads.borrow().iter().try_for_each(|it| require_restore(it, restored, &self.reply))?;
                 self.send(read?).await?;
             }
         }
@@ -66,15 +58,38 @@ impl Sender {
         refusal
     }
 
-    /// Sends large records in parts, so that none is too large for a frame or for an outbox.
     async fn send(&self, records: Vec<Bytes>) -> Result<(), Refusal> {
-        for mut record in records {
-            while !record.is_empty() {
-                self.reply.connection.outbox.room().await;
-                self.server.require_sound()?;
-                self.reply.send(Response::next_part(&mut record));
-            }
-        }
-        Ok(())
+        send_records(&*self.server, &self.reply, records).await
     }
+}
+
+fn last_restore(head: &Head) -> Option<Stamp> {
+    head.restores.last().map(|restore| restore.stamp)
+}
+
+/// Refuses a history whose last restore is another than `head`'s, and tells it of any later ones.
+pub fn require_restore(head: &Head, restored: Option<Stamp>, reply: &Reply) -> Result<(), Refusal> {
+    if last_restore(head) > restored {
+        reply.send(Response::Restores(head.restores.clone()));
+    }
+    match last_restore(head) == restored {
+        true => Ok(()),
+        false => Err(Refusal::unavailable("this server's last restore is another")),
+    }
+}
+
+/// Sends large records in parts, so that none is too large for a frame or for an outbox.
+pub async fn send_records(
+    server: &dyn Server,
+    reply: &Reply,
+    records: Vec<Bytes>,
+) -> Result<(), Refusal> {
+    for mut record in records {
+        while !record.is_empty() {
+            reply.connection.outbox.room().await;
+            server.require_sound()?;
+            reply.send(Response::next_part(&mut record));
+        }
+    }
+    Ok(())
 }

@@ -1,19 +1,15 @@
 //! A replica's executor, outside a replica.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use host::Host;
 use ledger::Rules;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
-use wire::{BlockInfo, Deployment, LedgerId, ReplicaId, SecretKey, Version};
+use wire::{Deployment, LedgerId, ReplicaId, SecretKey};
 
 use crate::Config;
-use crate::execute::{History, Machine, Outputs};
-use crate::metrics::Metrics;
+use crate::execute::{Machine, Outputs};
 
 /// A replica's configuration, for a process that holds no seat and no link key.
 pub fn config_for_execution(
@@ -34,21 +30,6 @@ pub fn config_for_execution(
     }
 }
 
-/// Outputs that nobody reads.
-pub fn outputs() -> Outputs {
-    Outputs {
-        publish: Arc::new(drop),
-        head: watch::Sender::new(None),
-        replicas: watch::Sender::new(vec![]),
-        version: watch::Sender::new(Version::LAST_AUTOMATIC),
-        diverged: Arc::default(),
-        given_up: Arc::default(),
-        status: Arc::default(),
-        history: Arc::new(NoHistory),
-        metrics: Arc::new(Metrics::new()),
-    }
-}
-
 pub async fn start<R: Rules>(
     host: &Host,
     config: &Config,
@@ -60,23 +41,4 @@ pub async fn start<R: Rules>(
     tasks.spawn(machine.rechecks().keep());
     tasks.spawn(machine.copy_between_blocks());
     machine
-}
-
-/// A backup holds no records.
-struct NoHistory;
-
-impl History for NoHistory {
-    fn reopen(&self, _: BlockInfo, _: &[wire::Restore], _: bool) {}
-
-    fn disown(&self) -> BoxFuture<'static, io::Result<()>> {
-        Box::pin(async { Ok(()) })
-    }
-
-    fn last_on_disk(self: Arc<Self>, _: Option<u64>) -> BoxFuture<'static, Option<u64>> {
-        Box::pin(async { None })
-    }
-
-    fn save(self: Arc<Self>) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
 }

@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use wire::{BlockInfo, Deployment, Key, LedgerId, LogEntry, Refusal, SecretKey, Stamp};
 
-pub(crate) use self::executor::{config_for_execution, outputs};
+pub(crate) use self::executor::config_for_execution;
 use self::folder::Folder;
 pub(crate) use self::metrics::Metrics;
 use self::source::Source;
@@ -94,7 +94,7 @@ pub async fn run<R: Rules>(host: Host, config: Config) -> Error {
         // Execution signs nothing. Its identity only labels the verdicts that it stores.
         let identity = SecretKey::from_phrase("standby");
         let config = config_for_execution(deployment, ledger, identity, folder);
-        let standby = Standby::<R>::start(&host, &config, outputs(), None, &mut tasks).await?;
+        let standby = Standby::<R>::start(&host, &config, Outputs::default(), None, &mut tasks).await?;
         if let Some(address) = &metrics {
             let (listener, metrics) = (host.net.listen(address).await?, standby.metrics.clone());
             let scrape = move || std::future::ready(metrics.render(|_| ()));

@@ -34,7 +34,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     (
         "routes",
-        &["execute", "node", "peers", "attest", "credits", "records", "lead", "sign", "serve"],
+        &["execute", "node", "peers", "attest", "credits", "lead", "sign", "serve"],
     ),
 ];
 

@@ -10,6 +10,7 @@ mod names;
 mod proposals;
 mod replicas;
 mod review;
+mod servers;
 mod shortfalls;
 mod terms;
 
@@ -47,6 +48,7 @@ enum Task {
     NewLinkKey(replicas::NewLinkKey),
     MayStop(replicas::MayStop),
     Refresh(replicas::Refresh),
+    Servers(servers::Servers),
     Evidence(links::Evidence),
     PlanRepair(links::PlanRepair),
     Differences(links::Differences),
@@ -68,6 +70,7 @@ impl Operator {
             Task::NewLinkKey(task) => task.run(output),
             Task::MayStop(task) => task.run(output).await,
             Task::Refresh(task) => task.run(output).await,
+            Task::Servers(task) => task.run(output).await,
             Task::Evidence(task) => task.run(output).await,
             Task::PlanRepair(task) => task.run(output).await,
             Task::Differences(task) => task.run(output).await,

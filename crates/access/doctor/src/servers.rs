@@ -1,0 +1,162 @@
+//! Checks of one ledger's observers and feed servers.
+
+use std::time::Duration;
+
+use client::{Connection, Endpoint, Ledger};
+use futures::future::{join, join_all};
+use serde::Serialize;
+use tokio::time::timeout;
+use wire::stream::{Request, Response, is_loopback};
+use wire::*;
+
+use super::{Finding, LedgerFacts, listed, whole_seconds};
+
+#[derive(Default)]
+pub struct ServerFacts {
+    /// Those that three replicas list, or else those beside the deployment file.
+    pub servers: Vec<Server>,
+    /// By seat: the list of each replica that gave one.
+    pub lists: Vec<Option<LedgerServers>>,
+}
+
+#[derive(Clone)]
+pub struct Server {
+    pub role: ServerRole,
+    pub info: ServerInfo,
+    /// What it said, or why it said nothing.
+    pub status: Result<ReplicaStatus, String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerRole {
+    Observer,
+    FeedServer,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerState {
+    Serving,
+    Starting,
+    Down,
+}
+
+impl Server {
+    pub fn state(&self) -> ServerState {
+        match &self.status {
+            Ok(status) if status.role == Role::Follower => ServerState::Serving,
+            Ok(_) => ServerState::Starting,
+            Err(_) => ServerState::Down,
+        }
+    }
+
+    /// The last block that it has.
+    pub fn block(&self) -> Option<u64> {
+        Some(self.status.as_ref().ok()?.executed.number)
+    }
+
+    fn host(&self) -> Option<&str> {
+        let address = &self.info.client_address;
+        Some(address.rsplit_once(':').filter(|_| !is_loopback(address))?.0)
+    }
+}
+
+impl ServerFacts {
+    /// Gives each question `wait`.
+    pub async fn gather(ledger: &Ledger, wait: Duration) -> Self {
+        let list_of = async |seat| {
+            match ledger.connect_to(seat).await.ok()?.call(&Request::Servers).await? {
+                Response::Servers(list) => Some(list),
+                _ => None,
+            }
+        };
+        let lists = join_all((0..KEYS).map(async |it| timeout(wait, list_of(it)).await.ok()?));
+        let ask = async |(role, info): (ServerRole, ServerInfo)| {
+            let status = timeout(wait, status_of(ledger, (&info).into())).await;
+            Server { role, info, status: status.unwrap_or_else(|_| Err("it is silent".into())) }
+        };
+        let servers = async {
+            let LedgerServers { observers, feed_servers } = ledger.servers().await;
+            let observers = observers.into_iter().map(|it| (ServerRole::Observer, it));
+            let feed_servers = feed_servers.into_iter().map(|it| (ServerRole::FeedServer, it));
+            join_all(observers.chain(feed_servers).map(ask)).await
+        };
+        let (servers, lists) = join(servers, lists).await;
+        Self { servers, lists }
+    }
+}
+
+async fn status_of(ledger: &Ledger, server: Endpoint) -> Result<ReplicaStatus, String> {
+    let opening = Connection::open(ledger.host(), &server, ledger.deployment_id(), ledger.id());
+    match opening.await.map_err(|error| error.to_string())?.call(&Request::Status).await {
+        Some(Response::Status(status)) => Ok(status),
+        Some(Response::Refused(refusal)) => Err(refusal.to_string()),
+        _ => Err("it hung up".into()),
+    }
+}
+
+/// Replicas of 0.4.0 give no list, and keep their own records.
+pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
+    let (name, ServerFacts { servers, lists }) = (&ledger.name, &ledger.servers);
+    if lists.iter().all(Option::is_none) {
+        return vec![];
+    }
+    let mut findings = Vec::from_iter(servers.iter().filter_map(|it| server(ledger, it)));
+    let observers = Vec::from_iter(servers.iter().filter(|it| it.role == ServerRole::Observer));
+    let is_elsewhere = |it: &&Server| it.host().is_none() || it.host() != observers[0].host();
+    if ledger.view.is_some() && observers.iter().all(|it| it.state() == ServerState::Down) {
+        findings.insert(0, Finding::error(
+            "no_observer",
+            format!("no observer of {name} answers, so audits and histories wait"),
+            "start one, or open its port to this machine, before the replicas' `held_bytes` reaches \
+             its bound. Trading goes on, and no record is lost until then",
+        ));
+    } else if observers.len() < OBSERVERS_MIN || !observers.iter().any(is_elsewhere) {
+        findings.push(Finding::warning(
+            "no_spare_observer",
+            format!("the records of {name} are on one machine"),
+            "list an observer on another, by the runbook's \"Run observers\"",
+        ));
+    }
+    let holders = |list: &&LedgerServers| lists.iter().flatten().filter(|it| it == list).count();
+    let usual = lists.iter().flatten().max_by_key(holders);
+    let odd = lists.iter().enumerate().filter(|(_, it)| it.is_some() && it.as_ref() != usual);
+    let odd = listed(&Vec::from_iter(odd.map(|(seat, _)| format!("replica {seat}"))));
+    findings.extend(odd.map(|odd| {
+        Finding::warning(
+            "server_lists_differ",
+            format!("the list of servers on {name} {odd} is not its peers'"),
+            "give all five the same deployment.servers.toml. A replica's log says if it cannot read it",
+        )
+    }));
+    findings
+}
+
+fn server(ledger: &LedgerFacts, server: &Server) -> Option<Finding> {
+    let (kind, down, behind) = match server.role {
+        ServerRole::Observer => ("observer", "observer_down", "observer_lagging"),
+        ServerRole::FeedServer => ("feed server", "feed_server_down", "feed_server_lagging"),
+    };
+    let who = format!("the {kind} of {} at {}", ledger.name, server.info.client_address);
+    let lag = match &server.status {
+        Err(cause) => {
+            return Some(Finding::warning(
+                down,
+                format!("{who} does not answer ({cause})"),
+                "start it; its log says why it stopped. If its machine is gone, follow the runbook's \
+                 \"Replace an observer\"",
+            ));
+        }
+        Ok(_) if ledger.view.is_none() => return None,
+        Ok(_) if server.state() == ServerState::Starting => "still starting".to_owned(),
+        Ok(status) => {
+            format!("{} behind", whole_seconds(status.lag_behind(ledger.replicas.iter().flatten())?))
+        }
+    };
+    Some(Finding::warning(
+        behind,
+        format!("{who} is {lag}"),
+        "wait. If it lasts, read its log, and check that it reaches the replicas and has enough cores",
+    ))
+}
