@@ -2,6 +2,7 @@
 # Runs one machine's part of a drill on separate machines, in the foreground. See docs/drills.md.
 #
 #     bench/role.sh SITE replica LEDGER SEAT FOLDER      founds FOLDER if it is new
+#     bench/role.sh SITE observer LEDGER NUMBER FOLDER
 #     bench/role.sh SITE relay
 #     bench/role.sh SITE gateway NUMBER FOLDER
 #     bench/role.sh SITE senders CONDUCTOR CONNECTED NUMBER...
@@ -31,6 +32,10 @@ replica)
     replica=("$program" replica --ledger "$1" --replica "$2" --keys "$site/keys/$1-$2" --data "$3")
     [ -e "$3" ] || "${replica[@]}" --found
     exec "${replica[@]}"
+    ;;
+observer)
+    [ $# -eq 3 ] || usage
+    exec "$program" observer --ledger "$1" --keys "$site/keys/$1-observer-$2" --data "$3"
     ;;
 relay)
     exec "$program" relay

@@ -44,15 +44,19 @@ class Cluster:
             words = [str(program), *command.split()]
             self.running[name] = subprocess.Popen(words, cwd=self.site, stdout=log, stderr=log)
 
-    def found(self, program: Path) -> None:
+    def found(self, program: Path, new: Path) -> None:
         replicas = [(ledger, seat) for ledger in LEDGERS for seat in SEATS]
         addresses = [f"127.0.0.1:{self.port(*it)}" for it in replicas]
-        environment = os.environ | {"TIDEWATER": str(program)}
+        environment = os.environ | {"TIDEWATER": str(new), "TIDEWATER_FOUNDER": str(program)}
         subprocess.check_output([FOUND, self.site, *addresses], env=environment)
         (self.site / "logs").mkdir()
         for ledger, seat in replicas:
             self.run(program, f"{replica(ledger, seat)} --found")
             self.start(f"{ledger}-{seat}", program, replica(ledger, seat))
+        for ledger in LEDGERS:
+            for name in (f"{ledger}-observer-0", f"{ledger}-observer-1"):
+                folders = f"--keys keys/{name} --data data/{name}"
+                self.start(name, new, f"observer --ledger {ledger} {folders}")
         for number in range(3):
             self.start(f"relay-{number}", program, "relay")
         for ledger in LEDGERS:
@@ -128,7 +132,7 @@ def main() -> None:
         cluster = Cluster(Path(folder, "site"), options.port)
         os.environ["TIDEWATER_DEPLOYMENT"] = str(cluster.site / "deployment.toml")
         try:
-            cluster.found(options.old.resolve())
+            cluster.found(options.old.resolve(), options.new.resolve())
             scale = f"--scale={options.scale}"
             upgrade_under_load(cluster, options.new.resolve(), options.scenario, scale)
         except subprocess.CalledProcessError as error:

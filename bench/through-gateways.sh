@@ -23,6 +23,10 @@ for ledger in tidewater ledger{1..3}; do
         "$root/bench/role.sh" "$site" replica "$ledger" "$seat" "$site/data/$ledger-$seat" \
             &>"$site/$ledger-$seat.log" &
     done
+    for number in 0 1; do
+        name=$ledger-observer-$number
+        "$root/bench/role.sh" "$site" observer "$ledger" "$number" "$site/data/$name" &>"$site/$name.log" &
+    done
 done
 for number in 0 1 2; do
     "$root/bench/role.sh" "$site" relay &>"$site/relay-$number.log" &

@@ -22,7 +22,7 @@ from checker.client import Client
 from checker.paths import paths_not_taken
 from checker.plan import LEDGERS, Plan, Step
 from checker.record import Fault, Record
-from checker.site import REPLICAS, Site
+from checker.site import OBSERVERS, REPLICAS, Site
 from checker.traders import Traders
 from checker.units import SECOND, VENUE, Json, now
 
@@ -152,7 +152,7 @@ class _Run:
             end = self._origin + self._plan.duration_s * SECOND
             for ledger in LEDGERS:
                 await asyncio.to_thread(self._site.copy_disk, self._victims(ledger)[0])
-            await self._site.start(*REPLICAS)
+            await self._site.start(*REPLICAS, *OBSERVERS)
             listings = await self._client.read("listings")
             traders.other_prices = _last_prices(listings, self._record.market)
             await self._until_whole()
@@ -164,13 +164,13 @@ class _Run:
             # Only a survivor could fill a gap in the history, and one may have just been rebuilt.
             await self._until_history_is_current()
             with self._fault("power cut"):
-                await self._kill(*REPLICAS, "relay")
+                await self._kill(*REPLICAS, *OBSERVERS, "relay")
                 if self._site.forget_witnesses() != len(REPLICAS):
                     self._record.troubles.append("not every witness was found and removed")
                 for old, empty in map(self._victims, LEDGERS):
                     await asyncio.to_thread(self._site.restore_disk, old)
                     await asyncio.to_thread(self._site.empty_disk, empty)
-                await self._site.start(*REPLICAS, "relay")
+                await self._site.start(*REPLICAS, *OBSERVERS, "relay")
                 await self._until_whole()
             await asyncio.sleep(3)
 

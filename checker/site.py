@@ -13,6 +13,7 @@ from checker.plan import LEDGERS
 from checker.signing import Key
 
 REPLICAS = [f"{ledger}-{seat}" for ledger in LEDGERS for seat in range(5)]
+OBSERVERS = [f"{ledger}-observer-{number}" for ledger in LEDGERS for number in range(2)]
 
 
 class Site:
@@ -31,10 +32,11 @@ class Site:
             "gateway-0": ["gateway", "--http", addresses[0], "--history", "--data", "history"],
             "gateway-1": ["gateway", "--http", addresses[1]],
         }
-        for name in REPLICAS:
-            ledger, seat = name.split("-")
+        for name in REPLICAS + OBSERVERS:
+            ledger, *_, seat = name.split("-")
+            role = ["replica", "--replica", seat] if name in REPLICAS else ["observer"]
             folders = ["--keys", f"cluster/keys/{name}", "--data", f"cluster/data/{name}"]
-            self._arguments[name] = ["replica", "--ledger", ledger, "--replica", seat, *folders]
+            self._arguments[name] = [*role, "--ledger", ledger, *folders]
 
     def key(self, name: str) -> Key:
         return Key.read(self.cluster / "keys" / f"{name}.key")

@@ -88,7 +88,8 @@ impl ServerFacts {
 }
 
 async fn status_of(ledger: &Ledger, server: Endpoint) -> Result<ReplicaStatus, String> {
-    let opening = Connection::open(ledger.host(), &server, ledger.deployment_id(), ledger.id());
+    let (deployment, id) = ledger.origin();
+    let opening = Connection::open(ledger.host(), &server, deployment, id);
     match opening.await.map_err(|error| error.to_string())?.call(&Request::Status).await {
         Some(Response::Status(status)) => Ok(status),
         Some(Response::Refused(refusal)) => Err(refusal.to_string()),

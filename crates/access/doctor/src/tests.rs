@@ -419,3 +419,23 @@ fn winners_bear_what_the_fund_leaves_of_a_supply_cap() {
         );
     }
 }
+
+#[test]
+fn observers_that_are_down_behind_or_on_one_machine_are_reported() {
+    fn observers(facts: &mut Facts) -> &mut Vec<Server> {
+        &mut facts.ledgers[HOME].servers.servers
+    }
+    let stop = |it: &mut Server| it.status = Err("refused".into());
+    check(|it| stop(&mut observers(it)[0]), &["observer_down"]);
+    let down = ["no_observer", "observer_down", "observer_down"];
+    check(|it| observers(it).iter_mut().for_each(stop), &down);
+    let rewind = |it: &mut Server| it.status.as_mut().unwrap().executed.stamp = Stamp(0);
+    check(|it| rewind(&mut observers(it)[1]), &["observer_lagging"]);
+    check(|it| observers(it).truncate(1), &["no_spare_observer"]);
+    let huddle = |it: &mut Server| it.info.client_address = "one:1".into();
+    check(|it| observers(it).iter_mut().for_each(huddle), &["no_spare_observer"]);
+    let forget = |it: &mut Facts| it.ledgers[HOME].servers.lists[3] = Some(Default::default());
+    check(forget, &["server_lists_differ"]);
+    // Replicas of 0.4.0 keep their own records.
+    check(|it| it.ledgers[HOME].servers = ServerFacts::default(), &[]);
+}

@@ -62,7 +62,8 @@ impl Ledger {
         decode(&answer.body).map_err(|_| Error::Protocol { expected: "a receipt" })
     }
 
-    pub(super) fn origin(&self) -> Origin {
+    /// Its deployment's id, and its own.
+    pub fn origin(&self) -> Origin {
         (self.redialer().dialer().deployment, self.id())
     }
 

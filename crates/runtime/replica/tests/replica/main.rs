@@ -15,6 +15,7 @@ mod links;
 mod notebook;
 mod operations;
 mod overload;
+mod past;
 mod paths;
 mod reads;
 mod records;

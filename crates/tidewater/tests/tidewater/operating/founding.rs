@@ -7,6 +7,7 @@ use std::process::Stdio;
 use host::Host;
 use tokio::process::{Child, Command};
 
+use super::observers::Listed;
 use super::*;
 
 const GUIDE: &str = include_str!("../../../../../docs/deployment.md");
@@ -99,7 +100,7 @@ async fn four_parties_found_a_deployment_from_public_files_alone() {
     let joined = run(&notary, guide.next(), &[]).await;
 
     let [check, found, start, relay, oracle, doctor, fund] = [(); 7].map(|()| guide.next());
-    let mut services = vec![];
+    let (mut services, mut observers) = (vec![], vec![]);
     let mut serve = |shell: &Shell, block, variables: &[_]| {
         services.push(Service::start(script(shell, block, variables), shell.path().join("data")));
     };
@@ -110,8 +111,11 @@ async fn four_parties_found_a_deployment_from_public_files_alone() {
         }
         let checked = run(office, check, &[]).await;
         assert_eq!(checked.lines().nth(1), joined.lines().nth(1), "the fingerprints differ");
+        let listed = Listed::by_the_runbook(office, name).await;
+        observers.push((listed.start(office), listed, office));
         for (shell, variables) in replicas {
             send("deployment.toml", &notary, shell);
+            send("deployment.servers.toml", office, shell);
             run(shell, found, variables).await;
             serve(shell, start, variables);
         }
@@ -120,6 +124,9 @@ async fn four_parties_found_a_deployment_from_public_files_alone() {
     serve(&parties[0].signer, oracle, &[]);
     send("deployment.toml", &notary, &trader);
     becomes(Ok("Nothing is wrong.\n".into()), || attempt(&trader, doctor, &[])).await;
+    for (_, listed, office) in &observers {
+        listed.both_serve(office).await;
+    }
 
     let machine = parties[2].replicas[0].0.path();
     let mode = |path| machine.join(path).metadata().unwrap().mode() & 0o777;

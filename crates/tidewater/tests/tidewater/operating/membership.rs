@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::disasters::{Repairing, back_up, destroy_disks, reopen, restore_and_start};
 use super::founding::{Service, unused_host};
+use super::observers::Listed;
 use super::*;
 use crate::gateway::silence::reach;
 use crate::gateway::web::{GATEWAY, start_gateway};
@@ -15,7 +16,7 @@ use crate::gateway::web::{GATEWAY, start_gateway};
 const MOSS: AssetId = AssetId(1);
 const PROPOSE: &str = "tidewater operator propose --key ann.key --out change.json";
 
-/// Follows the runbook until mossgate's replicas run. Its operators' keys are `moss-N.key`.
+/// Follows the runbook until mossgate's observers and replicas run. Its operators' keys are `moss-N.key`.
 async fn add_mossgate(rig: &Rig) -> Vec<Service> {
     let (shell, mut section) = (&rig.shell, runbook("Add a collateral ledger"));
     let [card, charter, propose, check, found, start] = [(); 6].map(|()| section.next());
@@ -41,7 +42,7 @@ async fn add_mossgate(rig: &Rig) -> Vec<Service> {
     assert!(again.contains("mossgate is used twice"), "{again}");
 
     assert!(run(shell, check, &[]).await.starts_with("mossgate is a new collateral ledger\n"));
-    let mut replicas = vec![];
+    let mut replicas = Listed::by_the_runbook(shell, "mossgate").await.start(shell);
     for (seat, variables) in machines.iter().enumerate() {
         run(shell, found, variables).await;
         let data = shell.path().join(format!("data-{seat}"));

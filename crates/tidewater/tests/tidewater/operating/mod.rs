@@ -7,6 +7,7 @@ pub mod disasters;
 mod founding;
 mod maintenance;
 mod membership;
+mod observers;
 mod restored;
 mod rolling;
 mod segments;
@@ -181,6 +182,7 @@ fn every_section_of_the_runbook_with_commands_has_a_test() {
         include_str!("disasters.rs"),
         include_str!("maintenance.rs"),
         include_str!("membership.rs"),
+        include_str!("observers.rs"),
         include_str!("rolling.rs"),
         include_str!("segments.rs"),
         include_str!("shortfalls.rs"),

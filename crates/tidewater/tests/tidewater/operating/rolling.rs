@@ -16,6 +16,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::time::sleep;
 
+use super::founding::Service;
+use super::observers::{Listed, assert_all_have_every_record};
 use super::standby::Standby;
 use super::*;
 use crate::gateway::web::scrape;
@@ -38,15 +40,48 @@ struct Upgrade {
 #[ignore = "needs the program of release 0.4.0, in TIDEWATER_RELEASES"]
 async fn ledgers_of_the_previous_release_are_upgraded_and_activated_while_they_trade() {
     let upgrade = Upgrade::found().await;
-    tokio::select! {
-        () = upgrade.conduct() => {}
-        _ = join_all((0..upgrade.rounds.len()).map(|it| upgrade.keep_trading(it))) => {}
-    }
+    let _observers = upgrade.while_trading(upgrade.conduct()).await;
     let coverage = upgrade.rig.finish().await;
     assert!(coverage.fills > 100 && coverage.seizures > 50, "{coverage:?}");
 }
 
+#[tokio::test]
+#[ignore = "needs the program of release 0.4.0, in TIDEWATER_RELEASES"]
+async fn an_upgrade_by_restart_keeps_every_record_though_the_observers_start_last() {
+    let upgrade = Upgrade::found().await;
+    let (rig, _oracle) = (&upgrade.rig, upgrade.start_oracle(&upgrade.old));
+    rig.cluster.start(Process::Maker).unwrap();
+    let conduct = async {
+        upgrade.trading_goes_on().await;
+        let mut listed = vec![];
+        for ledger in rig.client.ledgers() {
+            upgrade.all_take_a_snapshot(ledger.id()).await;
+            listed.push(Listed::by_the_runbook(&rig.shell, ledger.name()).await);
+        }
+        rig.cluster.stop(rig.site().replicas()).await;
+        rig.site().replicas().for_each(|it| rig.cluster.start_with(PROGRAM.as_ref(), it).unwrap());
+        for ledger in rig.site().deployment().ledger_ids() {
+            upgrade.all_serve(ledger).await;
+            upgrade.all_take_a_snapshot(ledger).await;
+        }
+        let observers = Vec::from_iter(listed.iter().flat_map(|it| it.start(&rig.shell)));
+        upgrade.only_observers_have_the_records().await;
+        upgrade.succeeds(&upgrade.old, "audit").await;
+        observers
+    };
+    let _observers = upgrade.while_trading(conduct).await;
+    assert!(upgrade.rig.finish().await.fills > 0);
+}
+
 impl Upgrade {
+    async fn while_trading<T>(&self, steps: impl Future<Output = T>) -> T {
+        let trading = join_all((0..self.rounds.len()).map(|it| self.keep_trading(it)));
+        tokio::select! {
+            result = steps => result,
+            _ = trading => unreachable!("traders never stop"),
+        }
+    }
+
     async fn found() -> Self {
         let releases = std::env::var("TIDEWATER_RELEASES").expect("TIDEWATER_RELEASES");
         let old = format!("{releases}/tidewater-{RELEASE}");
@@ -64,7 +99,8 @@ impl Upgrade {
         Self { rig, old: old.into(), has_new_gateway: Cell::new(false), rounds: Default::default() }
     }
 
-    async fn conduct(&self) {
+    /// Returns the observers, which the audit still needs.
+    async fn conduct(&self) -> Vec<Service> {
         let (rig, old, new) = (&self.rig, &*self.old, Path::new(PROGRAM));
         let [from, newest] = [Version::PREVIOUS_RELEASE, Version::CURRENT].map(Version::number);
         let [upgraded, released] = [newest, from].map(|supported| [supported; KEYS]);
@@ -74,7 +110,9 @@ impl Upgrade {
         self.both_programs_trade().await;
 
         // The gateway, relay, oracle and maker are still the release's.
+        let mut observers = vec![];
         for ledger in [SALTMARSH, VENUE] {
+            observers.extend(self.start_observers(ledger).await);
             self.roll(ledger).await;
         }
         self.both_programs_trade().await;
@@ -102,6 +140,7 @@ impl Upgrade {
             json!([[newest, upgraded], [newest, upgraded], [from, released]])
         );
         self.upgrade(RELAY).await;
+        observers.extend(self.start_observers(FERROW).await);
         for seat in 0..KEYS as u8 {
             self.upgrade_replica(FERROW, seat).await;
         }
@@ -116,6 +155,24 @@ impl Upgrade {
         assert!(refusal.contains("needs a newer Tidewater"), "{refusal}");
         self.trades(new, &self.through_gateway()).await;
         becomes(vec![], || findings(&rig.shell, "")).await;
+        self.only_observers_have_the_records().await;
+        observers
+    }
+
+    async fn start_observers(&self, ledger: LedgerId) -> Vec<Service> {
+        let (shell, name) = (&self.rig.shell, self.rig.ledger(ledger).name());
+        Listed::by_the_runbook(shell, name).await.start(shell)
+    }
+
+    async fn only_observers_have_the_records(&self) {
+        for ledger in self.rig.client.ledgers() {
+            assert_all_have_every_record(ledger).await;
+        }
+        let is_record = |it: fs::DirEntry| it.path().extension().is_some_and(|it| it == "records");
+        for replica in self.rig.site().replicas() {
+            let files = || fs::read_dir(self.rig.site().data(replica).join("records")).unwrap();
+            becomes(false, async || files().flatten().any(is_record)).await;
+        }
     }
 
     /// Each release's command line, straight to the replicas and through the gateway.
