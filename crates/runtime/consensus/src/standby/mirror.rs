@@ -159,6 +159,18 @@ impl Mirror {
         Ok(self.store.verify().await?)
     }
 
+    /// Where the seed is that a `shipment` begins, if it begins one.
+    pub fn seed_in(shipment: &[u8]) -> Option<Position> {
+        Some(decode::<Shipment>(shipment).ok()?.manifest?.header.last.into())
+    }
+
+    /// Waits until all of its log has gone to the state machine, if every block is to be executed.
+    pub async fn drain(&self) {
+        if let Some(last) = self.last().filter(|_| self.when_behind == WhenBehind::Wait) {
+            drop(self.next.subscribe().wait_for(|next| *next > last.index).await);
+        }
+    }
+
     /// Whether a seed has begun to arrive, and is not yet whole.
     pub fn has_partial_seed(&self) -> bool {
         self.store.last().is_some() && self.store.snapshot().is_none()

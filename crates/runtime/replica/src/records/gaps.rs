@@ -71,6 +71,12 @@ fn summary_gaps(records: &Contents, Held { contents, bytes_max }: &Held) -> Vec<
 }
 
 impl Archive {
+    /// Makes a gap of any damage that a reader has found.
+    pub async fn mark_damage(self: Arc<Self>) {
+        let Some(block) = self.damaged.lock().take() else { return };
+        self.writer.clone().run(move |()| drop(self.write(|shelf| shelf.examine(block)))).await;
+    }
+
     /// Those of records come first. The blocks just before the oldest record may be in both kinds.
     pub fn gaps(&self) -> Vec<Gap> {
         let (loads, records) = (self.loads.load(Relaxed), self.contents.borrow().clone());

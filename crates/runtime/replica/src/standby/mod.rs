@@ -1,4 +1,4 @@
-//! Follows a ledger without voting. An [observer](crate::observer) is a standby that does more.
+//! Follows a ledger without voting. An observer is a standby that does more.
 //!
 //! **The promise.** From its first seed on, the folder holds a backup that can be restored, however the
 //! process or the machine stops. The copy is read back regularly, and a damaged one is never shown as
@@ -140,10 +140,12 @@ impl<R: Rules> Standby<R> {
             Some((number, noted)) => Some(self.resume(number, noted).await?),
             None => None,
         };
+        self.source.note_end(outgoing.and_then(|it| it.last));
         loop {
             let number = self.folder.sweep().await?;
             if let Some(copy) = self.open(number, None).await? {
                 let ended = self.keep(&copy, outgoing, false).await?;
+                self.source.note_end(ended.last);
                 // The link says which is complete, even if `keep` was interrupted as it moved that.
                 if self.folder.current().await?.is_some_and(|(current, _)| current == number) {
                     outgoing = Some(ended);
@@ -225,7 +227,7 @@ impl<R: Rules> Standby<R> {
             Fault::Diverged(_) => {
                 tracing::error!(%fault, "a new copy will be seeded from another replica");
                 self.metrics.divergences.inc();
-                self.source.note_divergence(checked);
+                self.source.move_on();
             }
             Fault::Damaged(_) => {
                 tracing::error!(copy, %fault, "the copy is damaged, and a new one will be seeded");
