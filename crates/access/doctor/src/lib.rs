@@ -283,14 +283,15 @@ impl LedgerFacts {
         let (keys, versions) = (within(wait, ledger.link_keys()), ledger.survey_versions(wait));
         let shortfalls =
             async { if is_venue { within(wait, ledger.shortfalls(None)).await } else { None } };
-        let (overview, (supply, shortfalls), statuses, (keys, reporters), (versions, servers)) = join5(
-            within(wait, timed),
-            join(supply, shortfalls),
-            ledger.current_statuses(wait),
-            join(keys, reporters),
-            join(versions, ServerFacts::gather(ledger, wait)),
-        )
-        .await;
+        let (overview, (supply, shortfalls), statuses, (keys, reporters), (versions, servers)) =
+            join5(
+                within(wait, timed),
+                join(supply, shortfalls),
+                ledger.current_statuses(wait),
+                join(keys, reporters),
+                join(versions, ServerFacts::gather(ledger, wait)),
+            )
+            .await;
         let is_restored = overview.as_ref().is_some_and(|(it, _)| !it.value.restores.is_empty());
         let reopening = if is_restored { within(wait, ledger.reopening()).await } else { None };
         let mut links = overview.iter().flat_map(|(it, _)| &it.value.links);

@@ -65,12 +65,11 @@ impl Server {
 impl ServerFacts {
     /// Gives each question `wait`.
     pub async fn gather(ledger: &Ledger, wait: Duration) -> Self {
-        let list_of = async |seat| {
-            match ledger.connect_to(seat).await.ok()?.call(&Request::Servers).await? {
+        let list_of =
+            async |seat| match ledger.connect_to(seat).await.ok()?.call(&Request::Servers).await? {
                 Response::Servers(list) => Some(list),
                 _ => None,
-            }
-        };
+            };
         let lists = join_all((0..KEYS).map(async |it| timeout(wait, list_of(it)).await.ok()?));
         let ask = async |(role, info): (ServerRole, ServerInfo)| {
             let status = timeout(wait, status_of(ledger, (&info).into())).await;
@@ -152,7 +151,10 @@ fn server(ledger: &LedgerFacts, server: &Server) -> Option<Finding> {
         Ok(_) if ledger.view.is_none() => return None,
         Ok(_) if server.state() == ServerState::Starting => "still starting".to_owned(),
         Ok(status) => {
-            format!("{} behind", whole_seconds(status.lag_behind(ledger.replicas.iter().flatten())?))
+            format!(
+                "{} behind",
+                whole_seconds(status.lag_behind(ledger.replicas.iter().flatten())?)
+            )
         }
     };
     Some(Finding::warning(

@@ -40,7 +40,9 @@ pub fn remove(deployment: &mut Deployment, ledger: LedgerId, identity: Key) -> R
         let advice = "add its successor first, since a ledger needs two observers";
         Refusal::unless(listed.observers.len() > OBSERVERS_MIN, advice)?;
     } else if !listed.has_feed_server(identity) {
-        return Err(Error::invalid(format!("no server of this ledger has the identity {identity}")));
+        return Err(Error::invalid(format!(
+            "no server of this ledger has the identity {identity}"
+        )));
     }
     listed.observers.retain(|it| it.identity != identity);
     listed.feed_servers.retain(|it| it.identity != identity);

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use host::simulated::DiskImage;
-use tidewater_consensus::standby::{Mirror, Shipper, Unshipped};
+use tidewater_consensus::standby::{Mirror, Shipper, Unshipped, WhenBehind};
 use tidewater_consensus::{Observers, Position, Seat, Tuning, skip_terms};
 use tokio::time::sleep;
 
@@ -58,7 +58,9 @@ async fn shipped(group: &Group, seat: Seat, after: Position) -> (usize, Option<U
 /// The seed's position and all blocks, once a new mirror has executed what `shipper` sends from `seat`.
 async fn copy(group: &Group, seat: Seat, mut shipper: Shipper) -> (Position, Vec<String>) {
     let site = group.world.machine(&format!("observer-{seat}")).start();
-    let mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None).await.unwrap();
+    let mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None, WhenBehind::Wait)
+        .await
+        .unwrap();
     let (state, end, keys) =
         (List::default(), executed(group, seat), ALL.map(|it| holder(it, 0).1.key));
     let feeding = async {

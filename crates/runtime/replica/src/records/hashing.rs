@@ -16,7 +16,11 @@ use crate::fingerprint::{EffectsHasher, Sink};
 const REST: Duration = Duration::from_millis(25);
 
 /// Hashes `blocks` on a thread of its own. `None` says that the state has been replaced.
-pub async fn hash_effects(host: Host, mut blocks: UnboundedReceiver<Option<Arc<Executed>>>, sink: Sink) {
+pub async fn hash_effects(
+    host: Host,
+    mut blocks: UnboundedReceiver<Option<Arc<Executed>>>,
+    sink: Sink,
+) {
     let worker = host.worker("effects", (EffectsHasher::new(sink), vec![]));
     let mut batch = vec![];
     while blocks.recv_many(&mut batch, usize::MAX).await > 0 {

@@ -79,8 +79,10 @@ impl Inherited {
             let Shelves { records, summaries, .. } = files.shelves()?;
             summaries.delete_files(&is_copied)?;
             // The newest record shows which history the other files are of, so it goes last.
-            let (is_last, end) = (summaries.segments.is_empty() && records.segments.len() == 1, records.last);
-            records.delete_files(|after, last| (is_last || last < end) && is_copied(after, last))?;
+            let (is_last, end) =
+                (summaries.segments.is_empty() && records.segments.len() == 1, records.last);
+            records
+                .delete_files(|after, last| (is_last || last < end) && is_copied(after, last))?;
             Ok(records.bytes() + summaries.bytes())
         });
         deleting.await

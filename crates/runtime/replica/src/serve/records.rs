@@ -50,7 +50,10 @@ impl Sender {
                     read = self.archive.read_summaries(&mut bookmark) => read,
                 };
                 // A block's head is published before its record, so none of a later restore slips by.
-                heads.borrow().iter().try_for_each(|it| require_restore(it, restored, &self.reply))?;
+                heads
+                    .borrow()
+                    .iter()
+                    .try_for_each(|it| require_restore(it, restored, &self.reply))?;
                 self.send(read?).await?;
             }
         }

@@ -94,7 +94,8 @@ pub async fn run<R: Rules>(host: Host, config: Config) -> Error {
         // Execution signs nothing. Its identity only labels the verdicts that it stores.
         let identity = SecretKey::from_phrase("standby");
         let config = config_for_execution(deployment, ledger, identity, folder);
-        let standby = Standby::<R>::start(&host, &config, Outputs::default(), None, &mut tasks).await?;
+        let standby =
+            Standby::<R>::start(&host, &config, Outputs::default(), None, &mut tasks).await?;
         if let Some(address) = &metrics {
             let (listener, metrics) = (host.net.listen(address).await?, standby.metrics.clone());
             let scrape = move || std::future::ready(metrics.render(|_| ()));

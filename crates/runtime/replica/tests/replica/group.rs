@@ -112,7 +112,16 @@ impl Group {
     }
 
     pub async fn start(world: &World, ledger: LedgerId, options: Options) -> Self {
-        let deployment = Arc::new(with_observers(deployment(1)));
+        Self::start_in(world, with_observers(deployment(1)), ledger, options).await
+    }
+
+    pub async fn start_in(
+        world: &World,
+        deployment: Deployment,
+        ledger: LedgerId,
+        options: Options,
+    ) -> Self {
+        let deployment = Arc::new(deployment);
         let mut seats = vec![];
         for seat in 0..KEYS {
             let ring = Arc::new(Ring(Mutex::new(vec![key("link", ledger, seat)])));

@@ -32,10 +32,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("serve", &["execute", "node", "peers", "records", "lead", "sign", "notices"]),
     ("standby", &["execute", "monitor"]),
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
-    (
-        "routes",
-        &["execute", "node", "peers", "attest", "credits", "lead", "sign", "serve"],
-    ),
+    ("routes", &["execute", "node", "peers", "attest", "credits", "lead", "sign", "serve"]),
 ];
 
 /// These put the others together, and nothing imports them.

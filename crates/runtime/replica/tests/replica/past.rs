@@ -112,7 +112,9 @@ async fn until_version_6_a_replica_passes_records_on_and_never_calls_them_gone()
 #[tokio::test(start_paused = true)]
 async fn from_version_6_a_replica_tells_a_reader_of_records_what_to_do() {
     let refusal = from_replica(&group_of(Version::V6, u64::MAX).await, 0, 1).await.unwrap_err();
-    assert!(matches!(refusal, Refusal::Invalid { .. }) && refusal.to_string().contains("observers"));
+    assert!(
+        matches!(refusal, Refusal::Invalid { .. }) && refusal.to_string().contains("observers")
+    );
 }
 
 #[tokio::test(start_paused = true)]

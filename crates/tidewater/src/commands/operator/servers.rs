@@ -56,7 +56,9 @@ Example:
         feed_servers: Vec<PathBuf>,
     },
     /// Take a server off that list
-    #[command(after_help = "Example:\n  tidewater operator servers remove --ledger saltmarsh $IDENTITY")]
+    #[command(
+        after_help = "Example:\n  tidewater operator servers remove --ledger saltmarsh $IDENTITY"
+    )]
     Remove {
         #[command(flatten)]
         ledger: OwnLedger,

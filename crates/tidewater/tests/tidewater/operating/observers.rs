@@ -153,7 +153,8 @@ async fn an_observer_is_replaced_with_no_replica_restarted() {
     becomes(vec![], || findings(shell, "")).await;
 
     // Without the list, nothing would keep the records.
-    let (process, list) = (replica(SALTMARSH, 0), rig.site().folder().join("deployment.servers.toml"));
+    let (process, list) =
+        (replica(SALTMARSH, 0), rig.site().folder().join("deployment.servers.toml"));
     rig.cluster.stop([process]).await;
     fs::remove_file(list).unwrap();
     let start = r#"tidewater replica --ledger saltmarsh --replica 0 --keys "$KEYS" --data "$DATA""#;
