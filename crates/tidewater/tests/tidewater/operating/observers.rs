@@ -34,8 +34,10 @@ impl Listed {
     pub async fn by_the_runbook(office: &Shell, ledger: &str) -> Self {
         let mut section = runbook("Run observers");
         let [card, add, start, list] = [(); 4].map(|()| section.next());
-        let machines = vec![new_machine(ledger, 0), new_machine(ledger, 1)];
-        for (number, machine) in machines.iter().enumerate() {
+        let mut machines = vec![new_machine(ledger, 0), new_machine(ledger, 1)];
+        let own_file = Some(office.path().join("deployment.toml")).filter(|it| it.exists());
+        for (number, machine) in machines.iter_mut().enumerate() {
+            machine.extend(own_file.as_ref().map(|it| ("TIDEWATER_DEPLOYMENT", text(it))));
             drop(fs::remove_file(office.path().join(format!("observer-{number}.card"))));
             run(office, card, machine).await;
         }
@@ -98,7 +100,7 @@ async fn losing_a_machine_with_a_replica_and_an_observer_of_each_ledger_loses_no
         }
         becomes(vec![], || findings(&rig.shell, "")).await;
     }
-    assert_eq!(rig.finish().await.fills, 4);
+    assert_eq!(rig.finish().await.fills, 2 * 4, "each trade has two sides");
 }
 
 #[tokio::test]
@@ -127,7 +129,7 @@ async fn losing_every_observer_stops_no_trading_and_loses_no_record() {
     observers.iter().for_each(|it| rig.cluster.start(*it).unwrap());
     becomes(0, held).await;
     assert_all_have_every_record(home).await;
-    assert_eq!(rig.finish().await.fills, 2);
+    assert_eq!(rig.finish().await.fills, 2 * 2, "each trade has two sides");
 }
 
 #[tokio::test]
