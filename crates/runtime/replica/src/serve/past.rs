@@ -56,8 +56,8 @@ async fn send(
         (false, _) => forward(node, reply, (kind, bookmark.after()), later).await,
         (true, Some(oldest)) => Refusal::RecordsGone { oldest },
         (true, None) => Refusal::invalid(
-            "a ledger's records are kept by its observers; upgrade this program to 0.5.0, as in \
-             docs/upgrading.md, and list them in deployment.servers.toml",
+            "this needs a newer Tidewater, which reads a ledger's records from its observers; \
+             see docs/upgrading.md",
         ),
     })
 }
