@@ -177,7 +177,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot hold much more log for its observers"
-          action: "Start the observer that is behind, or take it off the list. Free space on this disk, or raise --held-mib."
+          action: "Start the observer that is behind, or take it off the list. Free space on this disk, or raise its --records-mib."
       - alert: TidewaterClockAdrift
         expr: abs(tidewater_clock_offset_seconds) > 5
         for: 5m

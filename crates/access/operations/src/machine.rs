@@ -65,7 +65,7 @@ pub fn check_data(folder: &Path) -> Vec<Finding> {
     let crowded = (free < FREE_BYTES_MIN).then(|| {
         let problem =
             format!("{path} has {} MiB free, and a full disk stops its replica", free >> 20);
-        Finding::warning("disk_low", problem, "free 2 GiB")
+        Finding::warning("disk_low", problem, "free 2 GiB, or lower the replica's --records-mib")
     });
     let open = (mode & 0o022 != 0).then(|| {
         let problem = format!("other users can change what is in {path}");

@@ -86,12 +86,20 @@ pub struct Tuning {
     /// The least log that is kept for replicas which fall behind. A large state stretches it to a
     /// quarter of a snapshot's size.
     pub log_kept_bytes: u64,
-    /// The most log that is held beyond that for observers, or else 2 GiB and a tenth of the free disk.
-    pub held_bytes_max: Option<u64>,
+    pub held: HeldBound,
+}
+
+/// How much disk may hold the purged log that an observer still needs.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldBound {
+    pub bytes: u64,
+    /// What it may take beyond those. Without it, that is a tenth of the disk that is free or its own,
+    /// and it never takes more than half of that disk in all.
+    pub more_bytes: Option<u64>,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(250), log_kept_bytes: 32 << 20, held_bytes_max: None }
+        Self { silence: Duration::from_millis(250), log_kept_bytes: 32 << 20, held: HeldBound { bytes: 2 << 30, more_bytes: None } }
     }
 }

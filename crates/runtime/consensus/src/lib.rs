@@ -45,7 +45,7 @@ pub mod standby;
 mod status;
 mod supervisor;
 
-pub use config::{Config, Member, Observers, SEATS, Seat, Tuning};
+pub use config::{Config, HeldBound, Member, Observers, SEATS, Seat, Tuning};
 pub use disk::folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use disk::memo::{FILE as ROSTER_FILE, RETIRED};
 pub use disk::ownership::{DRILL, REHEARSAL, mark_rehearsal, require_own_folder};

@@ -49,10 +49,12 @@ pub struct Replica {
     /// How long a leader may be silent before it is replaced; keep it above the round trip
     #[arg(long, value_name = "DURATION", default_value_t = replica::Options::default().tuning.silence.into())]
     silence: Span,
-    /// How much disk may hold the log that an observer has yet to copy
-    /// [default: 2 GiB and a tenth of the free disk]
+    /// How much disk may hold the log that an observer has yet to make records of, in MiB
+    #[arg(long, value_name = "MIB", default_value_t = (replica::Options::default().tuning.held.bytes >> 20) as u32)]
+    records_mib: u32,
+    /// How much more that log may take [default: a tenth of the free disk]
     #[arg(long, value_name = "MIB")]
-    held_mib: Option<u32>,
+    summaries_mib: Option<u32>,
     #[command(flatten)]
     deployment: DeploymentFile,
     #[command(flatten)]
@@ -87,7 +89,8 @@ impl Replica {
             proposal.seat_successor(&mut deployment, (ledger, replica), identity.public())?;
         }
         let mut options = replica::Options { bind: self.bind, ..Default::default() };
-        options.tuning.held_bytes_max = self.held_mib.map(|mib| u64::from(mib) << 20);
+        options.tuning.held.bytes = u64::from(self.records_mib) << 20;
+        options.tuning.held.more_bytes = self.summaries_mib.map(|mib| u64::from(mib) << 20);
         options.connections_max = connections_max()?;
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {

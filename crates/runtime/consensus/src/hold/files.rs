@@ -13,18 +13,15 @@ use host::Folder;
 use store::{Manifest, Snapshot};
 
 use crate::format::{Record, decode, encode};
-use crate::{Observers, Position};
+use crate::{HeldBound, Observers, Position};
 
 /// Present once a snapshot has been taken with observers listed.
 const STARTED: &str = "started";
 const BASE: &str = "base";
-/// Without a bound of its own, the folder may take this and a tenth of the disk that is free or its
-/// own, but never more than half.
-const BYTES_ASSURED: u64 = 2 << 30;
 
 pub(super) struct Files {
     folder: Arc<dyn Folder>,
-    bytes_max: Option<u64>,
+    bound: HeldBound,
     /// By the index of the entry before them. There may be gaps between them.
     runs: BTreeMap<u64, Run>,
     run_bytes: u64,
@@ -70,9 +67,9 @@ fn piece_name(number: u64) -> String {
 
 impl Files {
     /// Removes whatever a crash left unfinished.
-    pub fn open(folder: Arc<dyn Folder>, bytes_max: Option<u64>) -> io::Result<Self> {
+    pub fn open(folder: Arc<dyn Folder>, bound: HeldBound) -> io::Result<Self> {
         let (runs, run_bytes, base, has_started) = Default::default();
-        let mut files = Self { folder, bytes_max, runs, run_bytes, base, has_started };
+        let mut files = Self { folder, bound, runs, run_bytes, base, has_started };
         files.base = match files.read(BASE) {
             Err(error) if is_lost(&error) => None,
             read => Some(read?),
@@ -95,7 +92,8 @@ impl Files {
 
     pub fn bytes_max(&self) -> io::Result<u64> {
         let room = self.folder.free_bytes()?.saturating_add(self.bytes());
-        Ok(self.bytes_max.unwrap_or((BYTES_ASSURED + room / 10).min(room / 2)))
+        let HeldBound { bytes, more_bytes } = self.bound;
+        Ok(more_bytes.map_or((bytes + room / 10).min(room / 2), |more| bytes + more))
     }
 
     /// The index of the last entry that it has, or 0.

@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use self::files::{Files, is_lost};
 use crate::format::Record;
 use crate::format::skip::has_skipped;
-use crate::{Observers, Position};
+use crate::{HeldBound, Observers, Position};
 
 /// Each file is one sync, which the log's own may have to wait for.
 const RUN_BYTES_MAX: u64 = 512 << 10;
@@ -44,7 +44,7 @@ pub struct Held {
 pub(crate) struct Hold {
     disk: Arc<dyn Disk>,
     path: PathBuf,
-    bytes_max: Option<u64>,
+    bound: HeldBound,
     /// `None` until the folder has been opened.
     files: Worker<Option<Files>>,
     observers: watch::Sender<Observers>,
@@ -75,11 +75,11 @@ pub(crate) enum Start {
 }
 
 impl Hold {
-    pub fn new(host: &Host, folder: &Path, bytes_max: Option<u64>, observers: Observers) -> Self {
+    pub fn new(host: &Host, folder: &Path, bound: HeldBound, observers: Observers) -> Self {
         Self {
             disk: host.disk.clone(),
             path: folder.join("held"),
-            bytes_max,
+            bound,
             files: host.worker("held", None),
             observers: watch::Sender::new(observers),
             wanted: watch::Sender::default(),
@@ -274,12 +274,12 @@ impl Hold {
         &self,
         work: impl FnOnce(&mut Files) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let (disk, path, bytes_max) = (self.disk.clone(), self.path.clone(), self.bytes_max);
+        let (disk, path, bound) = (self.disk.clone(), self.path.clone(), self.bound);
         let state = self.state.clone();
         let working = self.files.run(move |opened| {
             let files = match opened {
                 Some(files) => files,
-                None => opened.insert(Files::open(disk.folder(&path)?, bytes_max)?),
+                None => opened.insert(Files::open(disk.folder(&path)?, bound)?),
             };
             let (outcome, bytes_max) = (work(files), files.bytes_max());
             let mut state = state.lock();

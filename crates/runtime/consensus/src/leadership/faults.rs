@@ -34,7 +34,7 @@ pub(crate) enum Fault {
     Proposal,
     #[error("its blocks, or its large packets, do not reach its followers")]
     Replication,
-    #[error("its execution or its records fall behind")]
+    #[error("its execution falls behind")]
     Execution,
     #[error("it certifies nothing, and a follower reaches a replica that it cannot")]
     Certification,

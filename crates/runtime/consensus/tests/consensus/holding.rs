@@ -4,7 +4,7 @@ use std::path::Path;
 
 use host::simulated::DiskImage;
 use tidewater_consensus::standby::{Mirror, Shipper, Unshipped, WhenBehind};
-use tidewater_consensus::{Observers, Position, Seat, Tuning, skip_terms};
+use tidewater_consensus::{HeldBound, Observers, Position, Seat, Tuning, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, fill, holder, ms, short_log};
@@ -134,7 +134,7 @@ async fn nothing_is_held_while_observers_keep_up_and_only_what_the_slowest_lacks
 #[tokio::test(start_paused = true)]
 async fn at_its_bound_it_keeps_the_oldest_blocks_that_no_observer_has_and_goes_on_voting() {
     const BOUND: u64 = 1_500_000;
-    let tuning = Tuning { held_bytes_max: Some(BOUND), ..short_log() };
+    let tuning = Tuning { held: HeldBound { bytes: BOUND, more_bytes: Some(0) }, ..short_log() };
     let (group, mut blocks) = observed_group(3, tuning).await;
     let dead = executed(&group, 0);
     report(&group, dead, dead);

@@ -79,14 +79,23 @@ pub async fn checks_per_trade(group: &Group, seats: &[usize]) -> f64 {
 
 /// What one replica's record says came of `signed`.
 async fn outcome_at(group: &Group, seat: usize, signed: &Signed) -> Outcome {
-    let mut records = group.subscribe(seat, Request::Records { after: 0 }).await;
-    loop {
-        let Response::Record(bytes) = crate::group::next(&mut records).await else { panic!() };
-        let Record { block, mut effects, .. } = decode(&bytes).unwrap();
+    let mut records = group.client.records(0);
+    let recorded = loop {
+        let Record { block, mut effects, .. } = records.next().await.unwrap();
         if let Some(place) = block.commands.iter().position(|it| it == signed) {
-            return effects.receipts.remove(place).outcome;
+            break effects.receipts.remove(place).outcome;
         }
+    };
+    // A replica keeps no record, and no receipt of a forgery.
+    let query = Query::Outcome { command: signed.command.id() };
+    let request = Request::Query { query, consistency: wire::stream::Consistency::Committed };
+    match group.connect(seat).await.call(&request).await {
+        Some(Response::View { view: View::Outcome(own), .. }) => {
+            assert_eq!(own.and_then(|it| it.outcome.ok()), recorded.clone().ok());
+        }
+        other => panic!("{other:?}"),
     }
+    recorded
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,7 +14,7 @@ pub fn mount(host: Host, name: &'static str, volume: &Machine) -> Host {
     Host { disk: Arc::new(Mounted { data: host.disk, name, records: volume.start().disk }), ..host }
 }
 
-/// A machine's disk, with another mounted at `records/`.
+/// A machine's disk, with another mounted at one folder.
 struct Mounted {
     data: Arc<dyn Disk>,
     name: &'static str,

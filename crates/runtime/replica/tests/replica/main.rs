@@ -20,7 +20,6 @@ mod overload;
 mod past;
 mod paths;
 mod reads;
-mod records;
 mod revocations;
 mod servers;
 mod sick;
@@ -38,6 +37,12 @@ const HOME: LedgerId = LedgerId(1);
 
 fn alice() -> SecretKey {
     SecretKey::from_phrase("alice")
+}
+
+/// A stream that any replica or gateway of `HOME` serves, and that brings something at each pace.
+fn proofs() -> wire::stream::Request {
+    let (lane, from) = (wire::URGENT_LANE, wire::Cursor::default());
+    wire::stream::Request::Proofs { destination: VENUE, lane, from }
 }
 
 async fn pass(millis: u64) {

@@ -110,13 +110,13 @@ async fn a_reader_that_takes_nothing_holds_up_nobody_and_is_cut_off() {
     for id in 0..20 {
         sleeper
             .1
-            .send(&encode(&Call { id, request: Request::Records { after: 0 } }))
+            .send(&encode(&Call { id, request: crate::proofs() }))
             .await
             .unwrap();
     }
     for _ in 0..20 {
         let began = Instant::now();
-        group.run(&alice(), bulky()).await;
+        group.run(&alice(), crate::notebook::send_urgent(1_000)).await;
         assert!(began.elapsed() < Duration::from_millis(50));
     }
     let before = group.metric(leader, "connections").await;

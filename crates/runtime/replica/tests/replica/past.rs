@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use client::Subscription;
-use host::simulated::{DiskImage, Machine, World};
+use host::simulated::{DiskImage, DiskFault, Machine, World};
 use tidewater_replica::Options;
 use wire::stream::{Request, Response};
 use wire::*;
@@ -95,6 +95,29 @@ async fn a_ledger_goes_on_with_no_observer_and_they_miss_no_record_when_they_ret
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_can_hold_no_log_still_votes_and_purges() {
+    let (mut group, seat) = (group_of(Version::CURRENT, u64::MAX).await, 0);
+    let volume = group.world.machine("volume");
+    group.seats[seat].kill();
+    let host = crate::disks::mount(group.seats[seat].machine.start(), "held", &volume);
+    group.seats[seat].start_on(host);
+    volume.fail_disk_after(0, DiskFault::Full);
+    group.observers.iter_mut().for_each(Observer::kill);
+    group.seats[3..].iter_mut().for_each(Seat::kill);
+    work(&group).await;
+    let early = group.serving(seat).await.executed;
+    work(&group).await;
+    assert!(group.metric(seat, "hold_failures_total").await > 0.0);
+    if group.leader().await == seat {
+        group.operate(Operation::HandOver { to: ReplicaId(1) }).await.unwrap();
+        pass(1_000).await;
+    }
+    let after = Some((early.term, early.number));
+    let answer = next(&mut group.subscribe(seat, Request::Log { after }).await).await;
+    assert!(matches!(answer, Response::Refused(Refusal::RecordsGone { .. })), "{answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn until_version_6_a_replica_passes_records_on_and_never_calls_them_gone() {
     let mut group = group_of(Version::V5, u64::MAX).await;
     let last = work(&group).await + 100;
@@ -146,6 +169,12 @@ async fn observers_copy_a_replicas_old_records_which_go_only_once_both_have_them
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_sends_no_old_record_of_a_block_that_a_restore_has_undone() {
+    undo_old_records(|_| ()).await;
+    undo_old_records(|it| it.flip_bit(Path::new("data/snapshot"), 8 * 20)).await;
+}
+
+/// Restores the ledger without the last of seat 4's old records. That seat's disk meets `damage` meanwhile.
+async fn undo_old_records(damage: impl Fn(&Machine)) {
     let mut group = group_of(Version::V6, u64::MAX).await;
     work(&group).await;
     let backup = group.seats[0].machine.disk_image();
@@ -157,6 +186,7 @@ async fn a_replica_sends_no_old_record_of_a_block_that_a_restore_has_undone() {
     group.seats[..3].iter().for_each(|it| it.machine.restore_disk(&backup));
     futures::future::join_all(group.seats[..3].iter_mut().map(Seat::start_restored)).await;
     group.serving(0).await;
+    damage(&group.seats[4].machine);
     group.seats[4].start();
     let restores = async || group.client.overview().await.ok()?.value.restores.pop();
     let kept = until("it is restored", restores).await.kept;

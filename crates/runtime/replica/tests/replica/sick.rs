@@ -31,16 +31,32 @@ async fn hand_over(group: &Group, to: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_whose_records_hang_early_in_its_term_is_replaced() {
+async fn a_leader_whose_hashing_hangs_early_in_its_term_is_replaced() {
     let mut group = Group::home().await;
     let [_, sick, ..] = group.ranks().await;
-    Held::restart(&mut group.seats[sick], "record-write").hold();
+    Held::restart(&mut group.seats[sick], "effects").hold();
     group.serving(sick).await;
     hand_over(&group, sick).await;
     let command = group.sign(&alice(), bulky()).await;
     for _ in 0..900 {
         assert_served(group.client.submit(command.clone())).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_hashing_cannot_keep_up_hands_over() {
+    let mut group = Group::start(&World::new(2), HOME, Default::default()).await;
+    let [_, slow, ..] = group.ranks().await;
+    Held::restart(&mut group.seats[slow], "effects").hold();
+    group.serving(slow).await;
+    hand_over(&group, slow).await;
+    pass(10_000).await;
+
+    let command = group.sign(&alice(), bulky()).await;
+    for _ in 0..900 {
+        group.client.submit(command.clone()).await.unwrap().outcome.unwrap();
+    }
+    assert_ne!(group.leader().await, slow);
 }
 
 #[tokio::test(start_paused = true)]
@@ -188,7 +204,7 @@ async fn five_replicas_that_all_lose_large_packets_soon_stop_taking_turns() {
 
 #[tokio::test(start_paused = true)]
 async fn a_thread_that_hangs_on_all_five_deposes_nobody() {
-    for thread in ["log", "execute", "record-write"] {
+    for thread in ["log", "execute", "effects"] {
         let (group, held) = ledger_holding(thread).await;
         let (before, command) = (terms(&group).await, group.sign(&alice(), bulky()).await);
         let keep_sending = async {

@@ -87,7 +87,7 @@ async fn whole_states_that_are_read_for_ever_make_way_for_a_new_one() {
 #[tokio::test(start_paused = true)]
 async fn a_standby_gets_its_seed_beside_strangers_who_read_none_of_theirs() {
     let group = Group::start(&World::new(3), HOME, crate::frequent_snapshots()).await;
-    // Large records fill a stranger's connection before a snapshot of many parts has been sent.
+    // Large proofs fill a stranger's connection before a snapshot of many parts has been sent.
     for _ in 0..60 {
         group.run(&alice(), bulky()).await;
         group.run(&alice(), send_urgent(5_000)).await.outcome.unwrap();
@@ -98,7 +98,7 @@ async fn a_standby_gets_its_seed_beside_strangers_who_read_none_of_theirs() {
         let mut strangers = vec![];
         for _ in 0..connections {
             let mut stranger = Raw::greeted(&group, seat).await;
-            let requests = [vec![seed.clone(); seeds], vec![Request::Records { after: 0 }; 8]];
+            let requests = [vec![seed.clone(); seeds], vec![crate::proofs(); 8]];
             for (id, request) in (2..).zip(requests.concat()) {
                 stranger.1.queue(&encode(&Call { id, request }));
             }

@@ -89,9 +89,9 @@ async fn a_slow_reader_does_not_blame_its_follower() {
     let group = Group::home().await;
     let follower = group.client.follower();
     let connection = follower.connection().await;
-    let mut records = connection.subscribe(0, &Request::Records { after: 0 }, Overflow::Wait);
+    let mut proofs = connection.subscribe(0, &crate::proofs(), Overflow::Wait);
     let read_slowly = async || {
-        next(&mut records).await;
+        next(&mut proofs).await;
         pass(500).await;
         Stamp(0)
     };
@@ -99,14 +99,14 @@ async fn a_slow_reader_does_not_blame_its_follower() {
     assert!(!connection.is_closed());
 }
 
-/// Asks for records, and sends nothing more.
+/// Asks for proofs, and sends nothing more.
 async fn silent_subscriber(group: &Group, server: &Endpoint) -> (FrameReader, FrameWriter) {
     let deployment = &group.seats[0].config.deployment;
     let socket = group.host.net.connect(&server.address).await.unwrap();
     let socket = group.host.tls.connect(socket, None, server.identity.unwrap().0).await.unwrap();
     let (reader, mut writer) = frame::split(socket, ANSWER_BYTES_MAX);
     let hello = Request::Hello { version: VERSION, deployment: deployment.id, ledger: HOME };
-    for (id, request) in (0..).zip([hello, Request::Records { after: 0 }]) {
+    for (id, request) in (0..).zip([hello, crate::proofs()]) {
         writer.send(&encode(&Call { id, request })).await.unwrap();
     }
     (reader, writer)
@@ -137,7 +137,7 @@ pub async fn start_gateway(group: &Group) -> (Machine, Endpoint) {
 async fn the_client_keeps_its_connection_while_it_only_reads_and_while_its_reader_stalls() {
     let group = Group::home().await;
     let subscribe = async || {
-        group.connect(0).await.subscribe(0, &Request::Records { after: 0 }, Overflow::Wait)
+        group.connect(0).await.subscribe(0, &crate::proofs(), Overflow::Wait)
     };
     let (mut read, mut stalled) = (subscribe().await, subscribe().await);
     let began = Instant::now();

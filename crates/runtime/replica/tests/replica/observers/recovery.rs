@@ -15,24 +15,11 @@ fn wipe(observer: &mut Observer) {
     observer.start();
 }
 
-/// Leaves the replicas with no records, as if they had never kept any.
-async fn forget_records(group: &mut Group) {
-    for seat in 0..group.seats.len() {
-        group.seats[seat].kill();
-        let mut disk = group.seats[seat].machine.disk_image();
-        disk.retain(|path, _| !path.starts_with("data/records"));
-        group.seats[seat].machine.restore_disk(&disk);
-        group.seats[seat].start();
-        group.serving(seat).await;
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn each_observer_in_turn_loses_its_disk_and_no_record_is_lost() {
     let mut group = busy_ledger(1 << 20).await;
     let before = group.records().await;
     run_often(&group).await;
-    forget_records(&mut group).await;
     for index in [0, 1, 0] {
         wipe(&mut group.observers[index]);
         comes_to_serve(&group, index, &before).await;
@@ -47,7 +34,6 @@ async fn each_observer_in_turn_loses_its_disk_and_no_summary_is_lost() {
         blocks.push(group.run(&alice(), breach()).await.block);
         flood(&group).await;
         flood(&group).await;
-        forget_records(&mut group).await;
         wipe(&mut group.observers[index]);
         group.observer(index).await;
         pass(2_000).await;
@@ -65,7 +51,6 @@ async fn a_gap_between_records_is_filled_through_any_power_cut() {
     group.observers[0].start();
     run_often(&group).await;
     run_often(&group).await;
-    forget_records(&mut group).await;
     let records = group.records().await;
     for changes in (0..120).step_by(3) {
         let observer = &mut group.observers[0];
