@@ -100,6 +100,10 @@ pub struct HeldBound {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(250), log_kept_bytes: 32 << 20, held: HeldBound { bytes: 2 << 30, more_bytes: None } }
+        Self {
+            silence: Duration::from_millis(250),
+            log_kept_bytes: 32 << 20,
+            held: HeldBound { bytes: 2 << 30, more_bytes: None },
+        }
     }
 }

@@ -39,7 +39,12 @@ impl StoreBuilder<Types, Log, State> for World {
             sync_time: Default::default(),
         };
         let machine: SharedMachine = Arc::new(Mutex::new(Stateless));
-        let hold = crate::hold::Hold::new(&host, "data".as_ref(), crate::Tuning::default().held, crate::Observers::NONE);
+        let hold = crate::hold::Hold::new(
+            &host,
+            "data".as_ref(),
+            crate::Tuning::default().held,
+            crate::Observers::NONE,
+        );
         let (mut state, _) = State::new(
             machine.lock_owned().await,
             (store, hold.into()),

@@ -108,11 +108,7 @@ async fn a_reader_that_takes_nothing_holds_up_nobody_and_is_cut_off() {
     let leader = group.leader().await;
     let mut sleeper = Raw::greeted(&group, leader).await;
     for id in 0..20 {
-        sleeper
-            .1
-            .send(&encode(&Call { id, request: crate::proofs() }))
-            .await
-            .unwrap();
+        sleeper.1.send(&encode(&Call { id, request: crate::proofs() })).await.unwrap();
     }
     for _ in 0..20 {
         let began = Instant::now();
@@ -149,7 +145,7 @@ async fn idle_connections_make_way_for_newcomers_and_time_out() {
 async fn connections_that_hoard_streams_and_feeds_leave_a_newcomer_its_own() {
     let group = Group::home().await;
     let hoarded = [
-        Request::Records { after: u64::MAX },
+        Request::Fingerprints,
         Request::Subscribe { topic: Topic::Prices, resume: Some(FAR_AHEAD) },
     ];
     let mut hoards = vec![];

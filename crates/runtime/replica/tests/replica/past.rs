@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use client::Subscription;
-use host::simulated::{DiskImage, DiskFault, Machine, World};
+use host::simulated::{DiskFault, DiskImage, Machine, World};
 use tidewater_replica::Options;
 use wire::stream::{Request, Response};
 use wire::*;

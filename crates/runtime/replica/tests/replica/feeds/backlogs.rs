@@ -136,9 +136,7 @@ pub async fn start_gateway(group: &Group) -> (Machine, Endpoint) {
 #[tokio::test(start_paused = true)]
 async fn the_client_keeps_its_connection_while_it_only_reads_and_while_its_reader_stalls() {
     let group = Group::home().await;
-    let subscribe = async || {
-        group.connect(0).await.subscribe(0, &crate::proofs(), Overflow::Wait)
-    };
+    let subscribe = async || group.connect(0).await.subscribe(0, &crate::proofs(), Overflow::Wait);
     let (mut read, mut stalled) = (subscribe().await, subscribe().await);
     let began = Instant::now();
     while began.elapsed() < 3 * IDLE_TIME_MAX / 2 {
