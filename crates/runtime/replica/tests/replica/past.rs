@@ -106,6 +106,8 @@ async fn a_replica_that_can_hold_no_log_still_votes_and_purges() {
     group.seats[3..].iter_mut().for_each(Seat::kill);
     work(&group).await;
     let early = group.serving(seat).await.executed;
+    // Each purge waits a round for its copy.
+    work(&group).await;
     work(&group).await;
     assert!(group.metric(seat, "hold_failures_total").await > 0.0);
     if group.leader().await == seat {
