@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 
 use audit::{Observation, saved};
-use client::{Client, Connection, Overflow};
-use cluster::Site;
+use client::Client;
+use cluster::{Process, Site};
 use host::Host;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::process::Child;
-use wire::stream::{Request, Response};
-use wire::{Done, LedgerId, Operation, Price, Record, Refusal, Version, decode};
+use wire::{Done, LedgerId, Operation, Price, Record, Version, decode};
 
 use crate::harness::*;
+use crate::operating::observers::assert_all_have_every_record;
 use crate::shell::Shell;
 use crate::up::Up;
 
@@ -207,36 +207,23 @@ async fn assert_bobs_stops_stand(shell: &Shell) {
 
 /// Starts a killed folder whose blocks are of `version`, and checks it under those rules and the newest.
 async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
-    let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
-    let deployment = site.deployment();
-    // The first replica of each ledger has to make its records again, from its log.
-    for ledger in &deployment.ledgers {
-        let records = format!("data/{}-0/records", ledger.name);
-        fs::remove_dir_all(site.folder().join(records)).unwrap();
-    }
-
     let up = Up::start(shell, "--no-oracle --no-maker").await;
-    let host = Host::real();
-    let mut remade = 0;
-    for (ledger, expected) in saved_records(shell) {
+    let site = Site::open(&shell.path().join("tidewater-data")).unwrap();
+    let (deployment, host) = (site.deployment(), Host::real());
+    let (mut remade, client) = (0, Client::new(host, deployment.clone()));
+    for (id, expected) in saved_records(shell) {
         assert!(expected.len() > 100 && expected.values().all(|it| it.block.version == version));
-        for (seat, replica) in deployment.ledgers[ledger.index()].replicas[..2].iter().enumerate() {
-            let connection = Connection::open(&host, &replica.into(), deployment.id, ledger).await;
-            let connection = connection.unwrap();
-            let ask = |after| connection.subscribe(0, &Request::Records { after }, Overflow::Wait);
-            // Since version 2, the log is purged up to its last snapshot.
-            let after = match ask(0).next().await.unwrap().1 {
-                Response::Refused(Refusal::RecordsGone { oldest }) => oldest,
-                _ => 0,
-            };
-            assert!(after == 0 || (seat == 0 && version >= Version::V2));
-            let mut records = ask(after);
-            for (_, expected) in expected.range(after + 1..) {
-                let Some((_, Response::Record(bytes))) = records.next().await else { panic!() };
-                assert_eq!(&decode::<Record>(&bytes).unwrap(), expected);
-                remade += usize::from(seat == 0);
-            }
+        let ledger = client.ledger(id).unwrap();
+        assert_all_have_every_record(ledger).await;
+        let mut records = ledger.records(0);
+        for expected in expected.values() {
+            assert_eq!(&records.next().await.unwrap(), expected);
         }
+        // An observer copies the records up to the replicas' snapshot, and makes the rest from their log.
+        let log = fs::read_to_string(site.log(Process::Observer(id, 0))).unwrap();
+        let fetches = log.lines().filter(|it| it.contains("fetched missing blocks"));
+        let copied = fetches.map(|it| it.rsplit_once("last=").unwrap().1.parse::<u64>().unwrap());
+        remade += expected.range(copied.max().unwrap_or(0) + 1..).count();
     }
     assert!(remade > 10, "{remade}");
 
@@ -247,7 +234,6 @@ async fn resume_killed_folder(shell: &Shell, version: Version) -> Up {
     }
 
     // What was in flight lands, Saltmarsh's handover included.
-    let client = Client::new(host, deployment.clone());
     let waiting = async || {
         let mut waiting = 0;
         for ledger in client.ledgers() {

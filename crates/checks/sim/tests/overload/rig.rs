@@ -65,7 +65,7 @@ pub fn quiet_trader() -> SecretKey {
 
 impl Rig {
     async fn start() -> Self {
-        let (world, mut deployment) = (World::new(SEED), deployment(1));
+        let (world, mut deployment) = (World::new(SEED), fixtures::with_observers(deployment(1)));
         deployment.venue.reporters.truncate(1);
         deployment.protocol.seizure_window = Span::seconds(3);
         deployment.overtime = Some(Span::seconds(1));
@@ -217,6 +217,14 @@ async fn start_ledger<R: Rules>(
         tokio::spawn(replica::run::<R>(machine.start(), config, std::future::pending()));
         machine
     };
+    for index in 0..OBSERVERS_MIN {
+        let (deployment, identity) = (deployment.clone(), fixtures::observer(ledger, index).0);
+        let (folder, options) = ("data".into(), replica::Options::default());
+        let config = replica::observer::Config { deployment, ledger, identity, folder, options };
+        let machine = world.machine(&format!("ledger{ledger}-observer-{index}"));
+        machine.set_job_delay(Duration::ZERO..Duration::from_micros(1));
+        tokio::spawn(replica::observer::run::<R>(machine.start(), config));
+    }
     join_all((0..KEYS).map(start)).await
 }
 

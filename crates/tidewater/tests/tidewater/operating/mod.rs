@@ -7,7 +7,7 @@ pub mod disasters;
 mod founding;
 mod maintenance;
 mod membership;
-mod observers;
+pub mod observers;
 mod restored;
 mod rolling;
 mod segments;
