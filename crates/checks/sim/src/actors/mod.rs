@@ -1,12 +1,12 @@
 //! Everyone outside the replicas. They use only the public client, as anybody could.
 
 mod activators;
+mod custody;
 mod examiner;
 mod families;
 mod impostor;
 mod laddering;
 mod latecomer;
-mod observer;
 mod office;
 mod reopeners;
 mod repairers;
@@ -16,6 +16,7 @@ mod traders;
 mod user;
 mod vandal;
 mod verifier;
+mod watcher;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -28,11 +29,11 @@ use tokio::sync::watch;
 use wire::{Deployment, Price};
 
 pub(crate) use activators::activators;
+pub(crate) use custody::custody;
 pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
 pub(crate) use laddering::laddering_trader;
 pub(crate) use latecomer::latecomer;
-pub(crate) use observer::observer;
 pub(crate) use office::office;
 pub(crate) use repairers::repairers;
 pub(crate) use reporters::reporters;
@@ -40,6 +41,7 @@ pub(crate) use terms::terms;
 pub(crate) use traders::traders;
 pub(crate) use vandal::vandal;
 pub(crate) use verifier::verifier;
+pub(crate) use watcher::watcher;
 
 use crate::logbook::{Logbook, Seat, variant_name};
 use crate::setup::Setup;
@@ -62,6 +64,8 @@ pub(crate) struct Stage {
     calls_open: Arc<AtomicU64>,
     /// How long the operators have just found that they must wait to reopen a restored ledger.
     reopening_wait: Arc<Mutex<Duration>>,
+    /// The outside books, in a seed that has a gate.
+    custody: Option<Arc<custody::Custody>>,
 }
 
 impl Stage {
@@ -79,6 +83,7 @@ impl Stage {
             awaits_latecomer: Arc::new(setup.has_latecomer.into()),
             calls_open: Arc::default(),
             reopening_wait: Arc::default(),
+            custody: custody::Custody::of(setup),
         }
     }
 
