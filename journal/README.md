@@ -61,6 +61,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
 - [Observers and feed servers](observers.md): decided, but not yet built
+- [Holding the log](holding-the-log.md): replicas keep no records, and lose none while observers are away
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
