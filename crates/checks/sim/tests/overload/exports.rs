@@ -23,7 +23,7 @@ fn an_audit_and_a_risk_desk_get_exports_beside_strangers_who_keep_every_turn() {
             let observers = observers.map(|it| (it, Request::Records { after: 0 }));
             let servers: Vec<(Endpoint, _)> = replicas.chain(observers).collect();
             let hold = async |(server, past): &(Endpoint, Request)| loop {
-                let stranger = Connection::open(&rig.host, server, rig.deployment.id, HOME);
+                let stranger = Connection::open(rig.home.host(), server, rig.deployment.id, HOME);
                 let stranger = stranger.await.unwrap();
                 let from = rig.home.now().await.unwrap().after(Span::seconds(1));
                 let ask = |request| stranger.subscribe(0, &request, Overflow::Wait);
