@@ -60,7 +60,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
-- [Observers and feed servers](observers.md): decided, but not yet built
+- [Observers](observers.md): records off the voters
 - [Holding the log](holding-the-log.md): replicas keep no records, and lose none while observers are away
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
@@ -73,6 +73,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Snapshots as chains of cuts](incremental-snapshots.md)
 - [Cheaper cuts, and a quicker load](streaming-cuts.md)
 - [Smaller cuts, made between blocks](short-rows.md)
+- [Pacing the snapshots](pacing-snapshots.md)
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)
@@ -110,6 +111,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [The allocator, and huge pages](allocator.md)
 - [Running a block in phases](phases.md)
 - [Shards and threads](threads.md)
+- [Executing a block while it replicates](executing-early.md)
 - [What execution spends late in a crash](the-late-crash.md)
 
 ## Clients and gateways

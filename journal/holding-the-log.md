@@ -34,8 +34,6 @@ So both kinds of upgrade are the same, and no order of steps loses a record. Eac
 0.4.0 compares a hash of the checksums of each second's records. So a replica still encodes each record, into one buffer that it reuses, and takes its CRC. It no longer compresses or writes it.
 The rolling upgrade from a54a5ae5 shows that the values agree, since three replicas outvote any that differs.
 
-MEASURED
-
 ## Found on the way
 
 A replica noticed a task's panic only until the first of its tasks had ended well. None had ever ended, until the one that follows the list of servers returned at once in tests.

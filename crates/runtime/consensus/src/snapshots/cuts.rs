@@ -21,14 +21,14 @@ use crate::raft::{Chain, Raft};
 use crate::{Cut, Position};
 
 impl Chain {
-    async fn write(&mut self, node: &Node, store: Store, cut: Cut) -> io::Result<()> {
+    async fn write(&mut self, node: &Node, store: &Store, cut: Cut) -> io::Result<()> {
         let Cut { position, hash, needs, bytes, history } = cut;
         let endorsement = Endorsement::sign(&node.config, position, hash);
         let announcement = Request::Cut { position, hash, endorsement };
         node.peers
             .seats()
             .for_each(|it| node.peers.tell(it, Traffic::Control, announcement.clone()));
-        let part = node.snapshots.run(move |()| store.write_part(bytes)).await?;
+        let part = self.pacer.finish(&node.snapshots, store, bytes).await?;
         let meta = encode(&(self.label(position), endorsement));
         let header = Header { last: position.stored(), hash: Some(hash), meta };
         self.add(header, part, needs, history);
@@ -71,7 +71,11 @@ pub(crate) async fn keep(
         tokio::select! {
             biased;
             Some(restored) = chains.recv() => chain = restored,
-            Some(cut) = chain.cuts.recv() => chain.write(node, store.clone(), cut).await?,
+            Some(delivery) = chain.deliveries.recv() => {
+                if let Some(cut) = chain.take(delivery, &node.snapshots, store).await? {
+                    chain.write(node, store, cut).await?;
+                }
+            }
             _ = announced.changed() => {}
         }
         let Some(snapshot) = chain.take_confirmed(peers).await else { continue };
