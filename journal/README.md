@@ -44,6 +44,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [A restored ledger stays closed until it is reopened](closed-until-reopened.md)
 - [One gate for deposits and redemptions](the-gate.md)
+- [Many markets in one proposal](markets-in-batches.md)
 - [Bad debt that a repair leaves](shortfalls.md)
 - [One set of link keys for each ledger](one-set-of-keys.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
@@ -93,6 +94,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Why orders were shed while execution was idle](orders-served.md)
 - [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
+- [Making overload cheap, with sessions and windows](cheap-overload.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)

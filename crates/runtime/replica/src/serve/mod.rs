@@ -11,7 +11,6 @@ mod log;
 mod past;
 mod reads;
 pub mod records;
-mod revocations;
 mod server;
 mod servers;
 mod session;
@@ -47,7 +46,6 @@ pub struct Services {
     pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
-    pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
 }
 
