@@ -9,6 +9,15 @@ fn unminted(asset: &Asset) -> Supply {
     Supply { asset: asset.clone(), minted, free, locked, pool }
 }
 
+/// Two observers that say `status`, and that every replica lists.
+fn observed(ledger: LedgerId, status: ReplicaStatus) -> ServerFacts {
+    let observers = Vec::from_iter((0..2).map(|it| fixtures::observer(ledger, it).1));
+    let server = |info| Server { role: ServerRole::Observer, info, status: Ok(status.clone()) };
+    let servers = observers.iter().cloned().map(server).collect();
+    let list = LedgerServers { observers, feed_servers: vec![] };
+    ServerFacts { servers, lists: vec![Some(list); KEYS] }
+}
+
 fn healthy() -> Facts {
     let deployment = fixtures::deployment(1);
     let ledger = |id: LedgerId| {
@@ -41,6 +50,7 @@ fn healthy() -> Facts {
         LedgerFacts {
             versions: VersionSurvey { active: Some(4), supported: vec![Some(4); 5] },
             name: info.name.clone(),
+            servers: observed(id, status(1)),
             replicas: (0..5).map(|seat| Ok(status(seat))).collect(),
             view: Some(Box::new(view)),
             statement: None,
@@ -413,4 +423,24 @@ fn winners_bear_what_the_fund_leaves_of_a_supply_cap() {
             expected.map(Usd::whole)
         );
     }
+}
+
+#[test]
+fn observers_that_are_down_behind_or_on_one_machine_are_reported() {
+    fn observers(facts: &mut Facts) -> &mut Vec<Server> {
+        &mut facts.ledgers[HOME].servers.servers
+    }
+    let stop = |it: &mut Server| it.status = Err("refused".into());
+    check(|it| stop(&mut observers(it)[0]), &["observer_down"]);
+    let down = ["no_observer", "observer_down", "observer_down"];
+    check(|it| observers(it).iter_mut().for_each(stop), &down);
+    let rewind = |it: &mut Server| it.status.as_mut().unwrap().executed.stamp = Stamp(0);
+    check(|it| rewind(&mut observers(it)[1]), &["observer_lagging"]);
+    check(|it| observers(it).truncate(1), &["no_spare_observer"]);
+    let huddle = |it: &mut Server| it.info.client_address = "one:1".into();
+    check(|it| observers(it).iter_mut().for_each(huddle), &["no_spare_observer"]);
+    let forget = |it: &mut Facts| it.ledgers[HOME].servers.lists[3] = Some(Default::default());
+    check(forget, &["server_lists_differ"]);
+    // Replicas of 0.4.0 keep their own records.
+    check(|it| it.ledgers[HOME].servers = ServerFacts::default(), &[]);
 }

@@ -32,7 +32,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("standby", &["execute", "monitor"]),
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     ("feed_server", &["monitor", "serve", "standby"]),
-    ("routes", &["execute", "node", "peers", "attest", "records", "lead", "sign", "serve"]),
+    ("routes", &["execute", "node", "peers", "attest", "lead", "sign", "serve"]),
 ];
 
 /// These put the others together, and nothing imports them.
