@@ -9,20 +9,23 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
-use wire::stream::Request;
+use tokio::time::{Instant, sleep, timeout};
+use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
 
 /// An order waits no longer for its barrier, and is final at its deadline instead.
 const BARRIER_TIME_MAX: Duration = Duration::from_millis(1_500);
+/// After one is shed, none is sent for this long. A gateway checks each before the leader can refuse it.
+const REST: Duration = Duration::from_secs(1);
 /// How often a barrier looks whether the closes before it have been answered.
 const CLOSES_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Sessions {
     calls: OnceLock<AtomicU64>,
+    rests_until: Mutex<Option<Instant>>,
     /// Of the signers whose shed orders wait for a barrier.
     barriers: Mutex<HashMap<Key, Arc<Barriers>>>,
 }
@@ -69,7 +72,7 @@ impl Ledger {
         waiting.barriers.wanted.fetch_max(count + 1, Relaxed);
         let barring = async {
             let mut sent = waiting.barriers.sent.lock().await;
-            if *sent > count {
+            if *sent > count || *sessions.rests_until.lock() > Some(Instant::now()) {
                 return;
             }
             // It is just past the shed orders, so it bars no later call. Earlier ones are ahead of it on
@@ -83,7 +86,10 @@ impl Ledger {
             };
             let barrier = self.draft(Some(wanted), signer, Action::barrier(account), now);
             let barrier = Command { deadline: order.deadline, ..barrier }.sign(key);
-            self.connection().await.call(&Request::Submit(barrier)).await;
+            let answer = self.connection().await.call(&Request::Submit(barrier)).await;
+            if answer == Some(Response::Refused(Refusal::Overloaded)) {
+                *sessions.rests_until.lock() = Some(Instant::now() + REST);
+            }
             *sent = wanted;
         };
         _ = timeout(BARRIER_TIME_MAX, barring).await;

@@ -186,7 +186,7 @@ fn a_shed_order_that_is_sent_again_does_not_run_after_its_cancel() {
 }
 
 #[test]
-fn a_flood_of_barriers_gets_a_sixteenth_of_the_steps_and_the_rest_are_refused_at_once() {
+fn a_flood_of_barriers_gets_a_small_ration_and_the_rest_are_refused_at_once() {
     simulate(async |rig, traders| {
         let barriers = rig.sign(each(&traders[4..], 8_000, Action::barrier(None))).await;
         rig.flood(batches(&traders[..4], 640, LOW_BID)).await;
@@ -202,8 +202,8 @@ fn a_flood_of_barriers_gets_a_sixteenth_of_the_steps_and_the_rest_are_refused_at
         let answers = Vec::from_iter(join_all(calls).await.into_iter().map(Result::unwrap));
         assert!(answers.iter().all(|it| it.1 <= millis(WAIT_MAX)));
         let ran = answers.iter().filter(|it| matches!(it.0, Some(Response::Receipt(_)))).count();
-        // The first 1,024, and one for each 16 of about 40,000 steps.
-        assert!((3_000..=1_024 + 2_500).contains(&ran), "{ran}");
+        // The first 1,024, and one for each 128 of about 40,000 steps.
+        assert!((1_024 + 250..=1_024 + 320).contains(&ran), "{ran}");
     });
 }
 
