@@ -312,6 +312,22 @@ groups:
           summary: "The standby of {{ $labels.ledger }} at {{ $labels.instance }} reached another state than the replicas"
           action: "It fetches a new copy by itself. Check its memory, and that it runs the replicas' release."
 
+  - name: tidewater-feed-servers
+    rules:
+      - alert: TidewaterFeedServerDegraded
+        expr: up{job="tidewater-feed-server"} == 0 or tidewater_feed_server_sources < 2
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The feed server at {{ $labels.instance }} is down, or reads fewer than two replicas"
+          action: "Start it, and check that the replicas list it. With no feed server, feeds fall back to followers."
+      - alert: TidewaterFeedSourcesDiffer
+        expr: increase(tidewater_feed_server_conflicts_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Two replicas sent the feed server at {{ $labels.instance }} different events"
+          action: "`tidewater doctor` names a replica whose state differs. Subscribers were given new snapshots."
+
   - name: tidewater-gateways
     rules:
       - alert: TidewaterGatewayDown

@@ -1,4 +1,4 @@
-# An example. List each ledger's five `metrics_address`es, its observers and its standby under its name, and every gateway.
+# An example. List each ledger's five `metrics_address`es, its servers and its standby under its name, and every gateway.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -14,6 +14,10 @@ scrape_configs:
     static_configs:
       - labels: { ledger: tidewater }
         targets: [venue-observer-0:7112, venue-observer-1:7112]
+  - job_name: tidewater-feed-server
+    static_configs:
+      - labels: { ledger: tidewater }
+        targets: [venue-feeds-0:7112, venue-feeds-1:7112]
   - job_name: tidewater-standby
     static_configs:
       - labels: { ledger: tidewater }

@@ -23,7 +23,7 @@ Run two for the venue, on different machines, and list them in deployment.server
 It stores nothing, so it may be stopped at any time.
 
 Example:
-  tidewater keys new --key keys/identity.key    # once
+  tidewater init server --keys keys --host f0.example.net --out feeds-0.card    # once
   tidewater feed-server --keys keys")]
 pub struct FeedServer {
     /// The ledger whose feeds it serves [default: the venue]

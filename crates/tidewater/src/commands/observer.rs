@@ -25,7 +25,7 @@ Run two for each ledger, on different machines, and list them in deployment.serv
 Like a standby's, its folder is a backup that can be restored.
 
 Example:
-  tidewater keys new --key keys/identity.key    # once
+  tidewater init server --keys keys --host o0.example.net --out observer-0.card    # once
   tidewater observer --ledger saltmarsh --keys keys --data observer")]
 pub struct Observer {
     /// The ledger to follow
