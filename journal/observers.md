@@ -58,6 +58,13 @@ None of these was timed.
 - **Summaries were not cut back.** They leave empty blocks out, so a file with no summary of the last kept block looked damaged, and stayed. Deleting everything had hidden that.
 - **An observer serves lost blocks until it notices a restore,** and an audit that began just then failed. A reader now passes over an observer whose term precedes a restore that the leader has been through.
 
+## The simulator
+
+With voters still writing records, about 215 seeds were clean. With observers alone, seeds 200 to 399 had one failure, **which is not fixed**.
+In seed 322 the venue was restored twice. One observer was cut off or paused from the first restore until the second, and the other's state went wrong, so it dropped its records.
+By the code, the second restore's base replaced the first, and the blocks between the two were let go. Voters should keep the older base while the log that they hold still leads from it to the newer.
+They must check that it does, or an observer would go back to that base for ever.
+
 ## What is left
 
 1. Time `cascade` with and without observers. Two at the venue should write about 90 MB/s, against a goal of 150 for the whole machine. Their snapshots are most of that, and they could save at only some of the voters' blocks.
