@@ -42,7 +42,7 @@ impl Gate {
                     Refusal::unless(slot == next, cause)?;
                     next += 1;
                 }
-                GateItem::Call { .. } => calls += 1,
+                GateItem::Call { .. } => calls += usize::from(!self.is_recovering()),
                 GateItem::Deposit { .. } => {}
             }
         }
@@ -68,6 +68,8 @@ impl Change<'_> {
                 GateItem::Used { ref redemption, succeeded, ref reference, .. } => {
                     self.use_slot(redemption.as_ref(), succeeded, reference);
                 }
+                // Lost blocks may have given it a slot, and no slot is free for it until the recovery ends.
+                GateItem::Call { .. } if self.gate.is_recovering() => {}
                 GateItem::Call { ref call } => self.gate.calls.push_back(call.clone()),
             }
         }

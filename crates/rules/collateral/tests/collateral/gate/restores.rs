@@ -158,3 +158,73 @@ fn a_gate_that_the_backup_lacks_recovers_when_it_is_set_again() {
     custody.settle();
     assert_eq!([custody.free("alice"), custody.short()], [usd(70), usd(0)]);
 }
+
+#[test]
+fn the_calls_in_a_log_that_is_read_again_neither_run_again_nor_stop_the_recovery() {
+    for calls in [GATE_CALLS_MAX + 1, 1] {
+        let mut custody = Custody::funded();
+        let backup = custody.home.clone();
+        for _ in 0..calls {
+            custody.outside.log.push(GateItem::Call { call: "refill 70".into() });
+            custody.settle();
+        }
+        custody.restore(&backup);
+        custody.recover();
+        custody.reopen().unwrap();
+        assert_eq!(custody.gate().slots, []);
+    }
+}
+
+/// Alice has locked all that she had. Then operators assign her 50, and she redeems that.
+fn with_a_lost_assignment_made_again() -> Custody {
+    let (mut custody, alice) = (Custody::funded(), owner("alice"));
+    let lock = Action::Lock { asset: USD, amount: usd(100), life: Span::hours(2) };
+    custody.home.run(&alice, lock).unwrap();
+    let backup = custody.home.clone();
+    custody.outside.deposit(USD, "see invoice", usd(50));
+    custody.report();
+    let assign =
+        Operation::AssignDeposit { asset: USD, deposit: 2, to: alice.public(), amount: usd(50) };
+    custody.home.operate(assign.clone()).unwrap();
+    custody.redeem("alice", 50).unwrap();
+    custody.settle();
+    custody.restore(&backup);
+    custody.recover();
+    custody.home.operate(assign.clone()).unwrap();
+    assert_eq!(code(custody.home.operate(assign)), "invalid");
+    custody.repair().unwrap();
+    custody
+}
+
+#[test]
+fn a_lost_assignment_that_is_made_again_counts_once() {
+    let custody = with_a_lost_assignment_made_again();
+    assert_eq!([custody.supply().minted, custody.short()], [usd(100), usd(0)]);
+}
+
+#[test]
+#[should_panic = "her lien was cut"]
+fn a_lost_assignment_that_was_redeemed_leaves_its_owners_lien_whole() {
+    let custody = with_a_lost_assignment_made_again();
+    assert_eq!(custody.supply().locked, usd(100), "her lien was cut");
+}
+
+#[test]
+#[should_panic = "the same key kept the units and the payment"]
+fn what_a_parent_redeemed_of_its_sub_accounts_units_is_burned_again() {
+    let (mut custody, alice) = (Custody::funded(), owner("alice"));
+    let account = SubAccount::numbered(1).key(&alice.public());
+    let to = |to| Action::Transfer { asset: USD, to, amount: usd(100) };
+    custody.home.run(&alice, to(account)).unwrap();
+    let backup = custody.home.clone();
+    custody
+        .home
+        .run(&alice, Action::ActFor { account, action: to(alice.public()).into() })
+        .unwrap();
+    custody.redeem("alice", 100).unwrap();
+    custody.settle();
+    custody.restore(&backup);
+    custody.recover();
+    custody.repair().unwrap();
+    assert_eq!(custody.short(), usd(0), "the same key kept the units and the payment");
+}
