@@ -25,6 +25,7 @@ mod groups;
 mod held;
 mod histories;
 mod holds;
+mod interrupted_corrections;
 mod lapses;
 mod layout;
 mod liens;

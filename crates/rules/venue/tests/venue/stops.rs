@@ -197,3 +197,42 @@ fn a_stop_whose_turn_comes_after_the_dip_may_slip_from_its_level() {
     desk.mark("100");
     assert_eq!((desk.position('A'), desk.account('A').orders.len()), (n("-30"), 10));
 }
+
+#[test]
+fn the_usual_slippage_of_a_stop_ends_at_the_band_even_if_its_turn_comes_after_the_move() {
+    for (side, level, dip, near, far) in
+        [(Sell, "99", "98.5", "96", "0.5"), (Buy, "101", "101.5", "104", "190")]
+    {
+        let mut desk = crate::usual::usual();
+        "AM".chars().for_each(|name| _ = desk.lock(name, USD, "1000000"));
+        for price in [near, far] {
+            desk.place('M', limit(side.opposite(), "30", price)).unwrap();
+        }
+        let kind = OrderKind::Market { slippage: STOP_SLIPPAGE };
+        let order = stop(level, NewOrder::new(BTC, side, n("1"), kind));
+        desk.run('A', trade([Instruction::Place { order }; 40])).unwrap();
+        assert_eq!(desk.margin('A').free, desk.margin('A').equity);
+        desk.allowance = 1;
+        desk.mark(dip);
+        desk.allowance = 1_024;
+        desk.mark("100");
+        assert_eq!(desk.position('A').0.abs(), Size::whole(30).0);
+        assert_eq!(desk.account('A').orders.len(), 10);
+    }
+}
+
+#[test]
+fn a_stop_that_opens_needs_no_margin_for_slippage_that_it_does_not_use() {
+    let filled = [n("0"), STOP_SLIPPAGE].map(|slippage| {
+        ["1020", "1040"].map(|locked| {
+            let mut desk = crate::usual::usual();
+            desk.join(&[('A', USD, locked), ('M', USD, "1000000")]);
+            let order = NewOrder::new(BTC, Buy, n("100"), OrderKind::Market { slippage });
+            desk.place('A', stop("101", order)).unwrap();
+            desk.place('M', limit(Sell, "100", "101")).unwrap();
+            desk.mark("101");
+            desk.position('A')
+        })
+    });
+    assert_eq!(filled, [[n("0"), n("100")]; 2]);
+}
