@@ -74,7 +74,11 @@ impl Venue {
 
     /// Ends a block.
     pub(super) fn note_reports_of_old_prices(&mut self) {
-        if self.block.ends_wait_for_prices {
+        // Prices that come back unchanged end a wait too, though none moves.
+        let is_away = |of| matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Suspect { .. }));
+        if self.old_prices.halted_waits_from.is_some()
+            && (self.block.ends_wait_for_prices || !self.world.priced().any(is_away))
+        {
             self.old_prices.halted_waits_from = None;
         }
         let all = self.old_prices.each.iter_mut();

@@ -57,6 +57,27 @@ fn one_price_comes_back_without_the_others() {
 }
 
 #[test]
+fn nor_does_a_halt_in_an_earlier_silence_excuse_that() {
+    let mut world = World::found_with(Version::V4, |_| ());
+    world.pass(2);
+    world.reporting = false;
+    world.pass(30);
+    let state = world.export(VENUE);
+    let halt = Operation::SetMarketStatus { market: MARKET, status: MarketStatus::Halted };
+    world.operate(VENUE, halt).unwrap();
+    world.reporting = true;
+    world.pass(60);
+    (world.unreported, world.coin_price) = (vec![DOLLARS], Price::whole(8));
+    world.stop_for(Span::seconds(60));
+    world.pass(30);
+    world.tape.of(VENUE).for_each(|record| record.block.version = Version::V5);
+    let report = world.tape.audit_from(&state);
+    let found =
+        report.violations.iter().any(|it| it.detail.contains("without waiting for asset 0"));
+    assert!(found, "{report}");
+}
+
+#[test]
 fn a_write_down_goes_by_a_suspect_mark() {
     is_caught(Version::V4, Check::WrongWriteDown, "of a balance of", |world| {
         let holder = trader("holder");
