@@ -8,6 +8,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 ## Margin and money
 
 - [Where the venue's rules needed a decision](venue-rules.md)
+- [Valuing an account in one place](one-valuation.md)
+- [Who had gains when a loss arose](gains-when-a-loss-arises.md)
 - [Finding breaches](finding-breaches.md)
 - [The sweep, prices in doubt and write-downs](sweep.md)
 - [Forced closes by account and by market](losses-by-market.md)
@@ -63,6 +65,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
 - [Observers](observers.md): records off the voters
+- [Holding the log](holding-the-log.md): replicas keep no records, and lose none while observers are away
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
@@ -115,6 +118,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Shards and threads](threads.md)
 - [Executing a block while it replicates](executing-early.md)
 - [What execution spends late in a crash](the-late-crash.md)
+- [Shortening the path of an order](shorter-paths.md)
+- [Pacing liquidation](pacing-liquidation.md)
 
 ## Clients and gateways
 
@@ -124,6 +129,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What a client takes from a gateway](trusting-a-gateway.md)
 - [Signed answers](signed-answers.md)
 - [Signed answers in Python and TypeScript](signed-answers-in-the-clients.md)
+- [Feed servers, and feeds that cannot collapse](feed-servers.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)

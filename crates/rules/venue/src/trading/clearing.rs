@@ -11,9 +11,11 @@ use super::fills::{Deal, Party};
 use super::form::needs_margin;
 use super::matcher::{Company, Matcher};
 use super::participant::Participant;
-use crate::math::{magnitude, mul_div_ceil, share_floor, value_floor};
+use crate::math::{divide, magnitude, mul_div_ceil, share_floor, value_floor};
 use crate::parts::Treasury;
 use crate::state::account::AccountId;
+use crate::state::collections::push_with;
+use crate::state::listings::is_within;
 use crate::state::stake::{Exposure, Stake};
 
 /// Ordinary bids lie a little under the mark. So an account whose worth is unsure may still close
@@ -65,13 +67,20 @@ impl Matcher<'_> {
         is_reserved: bool,
     ) -> Result<bool, Refusal> {
         let (market, treasury, account) = (self.market, self.treasury, self.account(party.id));
-        let (participant, start) = self.judged(party.id);
-        let before = &participant.stake;
-        let reduces = magnitude(deal.size) <= before.position.net().reducible(side);
+        let place = self.join(party.id);
+        let held = self.sheet.participants[place].stake.position.net();
+        let reduces = magnitude(deal.size) <= held.reducible(side);
         if !reduces && market.status == MarketStatus::ReduceOnly {
             return Err(Refusal::MarketReduceOnly);
         }
-        let mut after = *before;
+        // A rebate is cut to what the taker can pay, and other markets may be spending that.
+        let pays_rebate = party.id == deal.taker.id && deal.maker.fee < Usd::ZERO;
+        // Closing at the mark or better is always allowed, so the account need not be valued.
+        if reduces && !pays_rebate && is_within(side, deal.price, market.mark()) {
+            return Ok(false);
+        }
+        let (participant, start) = self.judged(place);
+        let mut after = participant.stake;
         let funding = after.position.take_funding(market);
         let realised = after.position.trade(side.signed(deal.size), deal.cost(side));
         if is_reserved {
@@ -91,8 +100,7 @@ impl Matcher<'_> {
             return margin.map(|()| is_shared);
         }
 
-        // A rebate is cut to what the taker can pay, and other markets may be spending that.
-        let may_overpay = is_shared && party.id == deal.taker.id && deal.maker.fee < Usd::ZERO;
+        let may_overpay = is_shared && pays_rebate;
         let size = side.signed(deal.size);
         let loss = value_floor(size, deal.price) - value_floor(size, market.mark());
         if loss <= Usd::ZERO {
@@ -123,7 +131,8 @@ impl Matcher<'_> {
         limit: Price,
     ) -> Result<(), Refusal> {
         let (market, treasury, account) = (self.market, self.treasury, self.account(id));
-        let (participant, start) = self.judged(id);
+        let place = self.join(id);
+        let (participant, start) = self.judged(place);
         let Stake { position, mut quote } = participant.stake;
         if !needs_margin(order, limit, &mut quote, position.net(), market)? {
             return Ok(());
@@ -133,31 +142,32 @@ impl Matcher<'_> {
     }
 
     #[inline]
-    fn judged(&mut self, id: AccountId) -> (&Participant, &Start) {
-        let place = self.join(id);
+    fn judged(&mut self, place: usize) -> (&Participant, &Start) {
         let start = self.sheet.participants[place].start.unwrap_or_else(|| {
-            self.sheet.starts.push(self.start_of(id));
+            let start = self.start_of(self.sheet.participants[place].id);
+            push_with(&mut self.sheet.starts, || start);
             self.sheet.starts.len() as u32 - 1
         });
         self.sheet.participants[place].start = Some(start);
         (&self.sheet.participants[place], &self.sheet.starts[start as usize])
     }
 
+    #[inline(always)]
     fn start_of(&self, id: AccountId) -> Start {
         let owner = self.account(id);
         let whole = owner.account.exposure(&self.shared.listings);
-        let here = owner.account.stake(self.id()).exposure(self.market);
+        let here = owner.account.exposure_in(self.market);
         let mut start = Start { here, elsewhere: whole - here, share: None };
         let Company::Shared { markets, grants, .. } = self.company else { return start };
         let grant = grants.binary_search_by_key(&id, |it| it.account).ok().map(|it| &grants[it]);
         let (incoming, granted) = grant.map_or((0, Usd::ZERO), |it| (it.markets, it.total));
-        let count = markets.min(owner.account.quote_count() + incoming) as i128;
+        let count = markets.min(owner.account.quote_count() + incoming);
         if count > 1 {
             let available = owner.with_staged(|it| it.available(self.treasury, &whole));
             // Each market bears a shortfall whole.
             let spare = available - whole.required() - granted;
-            let unrealised = Usd((whole.unrealised - whole.at_risk).0 / count);
-            start.share = Some(Share { spare: spare.min(Usd(spare.0 / count)), unrealised });
+            let unrealised = divide(whole.unrealised - whole.at_risk, count);
+            start.share = Some(Share { spare: spare.min(divide(spare, count)), unrealised });
         }
         start
     }

@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use cluster::servers_file::path_beside;
+
 use super::*;
 
 #[tokio::test]
@@ -104,6 +106,8 @@ async fn the_leader_is_replaced_by_a_machine_with_a_new_address_and_keys() {
     let own = Shell::new();
     let own_file = own.path().join("deployment.toml");
     fs::copy(rig.site().deployment_path(), &own_file).unwrap();
+    let [list, own_list] = [&rig.site().deployment_path(), &own_file].map(|it| path_beside(it));
+    fs::copy(list, own_list).unwrap();
     fs::copy(shell.path().join("change.json"), own.path().join("change.json")).unwrap();
     let data = own.path().join("data");
     let there = [
