@@ -69,11 +69,15 @@ async fn states_are_certified_while_all_five_are_stuck_in_a_snapshot() {
     let connection = group.connect(0).await;
     add_without_a_pause(&group).await;
     assert!(held.iter().all(Held::has_work));
-    let from = group.client.now().await.unwrap();
-    let state = Request::Evidence(Evidence::State { from, records: Selection::None });
-    let asking = timeout(Duration::from_millis(300), connection.call(&state));
-    let (answer, ()) = tokio::join!(asking, add_without_a_pause(&group));
-    assert!(matches!(answer, Ok(Some(Response::Evidence(_)))), "{answer:?}");
+    let ask_in_each_period = async {
+        for _ in 0..12 {
+            let from = group.client.now().await.unwrap();
+            let state = Request::Evidence(Evidence::State { from, records: Selection::None });
+            let answer = timeout(Duration::from_millis(300), connection.call(&state)).await;
+            assert!(matches!(answer, Ok(Some(Response::Evidence(_)))), "{answer:?}");
+        }
+    };
+    tokio::join!(ask_in_each_period, add_without_a_pause(&group));
 }
 
 #[tokio::test(start_paused = true)]
