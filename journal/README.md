@@ -8,6 +8,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 ## Margin and money
 
 - [Where the venue's rules needed a decision](venue-rules.md)
+- [Valuing an account in one place](one-valuation.md)
+- [Who had gains when a loss arose](gains-when-a-loss-arises.md)
 - [Finding breaches](finding-breaches.md)
 - [The sweep, prices in doubt and write-downs](sweep.md)
 - [Forced closes by account and by market](losses-by-market.md)
@@ -44,6 +46,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [A restored ledger stays closed until it is reopened](closed-until-reopened.md)
 - [One gate for deposits and redemptions](the-gate.md)
+- [Many markets in one proposal](markets-in-batches.md)
 - [Bad debt that a repair leaves](shortfalls.md)
 - [One set of link keys for each ledger](one-set-of-keys.md)
 - [Comparing claims with liens on running ledgers](comparing-claims.md)
@@ -60,7 +63,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)
-- [Observers and feed servers](observers.md): decided, but not yet built
+- [Observers](observers.md): records off the voters
+- [Holding the log](holding-the-log.md): replicas keep no records, and lose none while observers are away
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
@@ -92,6 +96,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Why orders were shed while execution was idle](orders-served.md)
 - [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
+- [Making overload cheap, with sessions and windows](cheap-overload.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)
@@ -112,6 +117,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Shards and threads](threads.md)
 - [Executing a block while it replicates](executing-early.md)
 - [What execution spends late in a crash](the-late-crash.md)
+- [Shortening the path of an order](shorter-paths.md)
+- [Pacing liquidation](pacing-liquidation.md)
 
 ## Clients and gateways
 
@@ -121,6 +128,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What a client takes from a gateway](trusting-a-gateway.md)
 - [Signed answers](signed-answers.md)
 - [Signed answers in Python and TypeScript](signed-answers-in-the-clients.md)
+- [Feed servers, and feeds that cannot collapse](feed-servers.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)

@@ -54,10 +54,10 @@ pub const CONNECTION_QUERIES_MAX: usize = 64;
 /// Its questions about commands' outcomes, of which as many are asked at once. Further ones are
 /// `overloaded`. Each shed order brings one, so waiting for them would make later orders expire.
 pub const CONNECTION_OUTCOMES_MAX: usize = 2_048;
-/// Orders that are being revoked, over all connections. Callers take turns at more.
-pub const REVOKED_ORDERS_MAX: usize = 128 * wire::REVOCATIONS_MAX;
+/// Orders that a follower is being asked about, over all connections. Callers take turns at more.
+pub const LISTED_ORDERS_MAX: usize = 128 * wire::REVOCATIONS_MAX;
 /// How long one waits for that. An order's usual deadline has then passed.
-pub const REVOCATION_WAIT_MAX: Duration = Duration::from_secs(3);
+pub const LIST_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Queries that one ledger's follower has at once. Further ones wait their turn.
 pub const QUERIES_MAX: usize = 1_024;
 /// Of those, the queries of conflated feeds, which thus leave room for all others.
@@ -69,7 +69,7 @@ pub const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 pub const CONNECTION_SUBSCRIPTIONS_MAX: usize = client::GATEWAY_SUBSCRIPTIONS_MAX;
 /// Of those, streams of records and of proofs, each of which may need a connection to a replica.
 pub const CONNECTION_STREAMS_MAX: usize = 4;
-/// Subscriptions that a gateway holds at one ledger's follower.
+/// Subscriptions that a gateway holds at one ledger's feed server or follower.
 pub const TOPICS_MAX: usize = 200_000;
 /// An account's first readers are its owner's programs, and are served as promptly as commands. Any
 /// beyond this many take turns with the readers of market data.

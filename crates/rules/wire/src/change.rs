@@ -44,6 +44,8 @@ changes! {
         LegsPassRelatives,
         /// A write-down waits for no mark in doubt, and its shares are corrected when that mark returns.
         WriteDownsAreCorrected,
+        /// A cancel bars the earlier orders of its session, and nothing is revoked.
+        SessionsBarOrders,
     }
 
     V5 {

@@ -1,6 +1,7 @@
 //! Who follows each topic of one slice, and sending them a block's updates, numbered in turn.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use wire::stream::{BlockEvents, Response};
 use wire::{BlockInfo, Topic};
 
@@ -15,7 +16,7 @@ pub struct Subscriber<O> {
 }
 
 impl<O: Outlet> Subscriber<O> {
-    pub fn send(&mut self, at: &BlockInfo, events: &[u8]) {
+    fn send(&mut self, at: &BlockInfo, events: &[u8]) {
         if at.number > self.seen {
             (self.sequence, self.seen) = (self.sequence.wrapping_add(1), at.number);
             self.outlet.send_encoded(|out| Response::write_update(self.sequence, at, events, out));
@@ -23,7 +24,8 @@ impl<O: Outlet> Subscriber<O> {
     }
 }
 
-pub struct Audience<O>(HashMap<Topic, Vec<Subscriber<O>>>);
+/// Most topics have one subscriber, which is then found with no second miss of the cache.
+pub struct Audience<O>(HashMap<Topic, SmallVec<[Subscriber<O>; 1]>>);
 
 impl<O> Default for Audience<O> {
     fn default() -> Self {
@@ -33,7 +35,7 @@ impl<O> Default for Audience<O> {
 
 impl<O: Outlet> Audience<O> {
     pub fn add(&mut self, topic: Topic, subscriber: Subscriber<O>) {
-        self.0.entry(topic).or_insert_with(|| Vec::with_capacity(1)).push(subscriber);
+        self.0.entry(topic).or_default().push(subscriber);
     }
 
     pub fn remove(&mut self, topic: &Topic, id: FeedId) {
@@ -44,13 +46,10 @@ impl<O: Outlet> Audience<O> {
         }
     }
 
-    pub fn of(&mut self, topic: &Topic) -> &mut [Subscriber<O>] {
-        self.0.get_mut(topic).map(|it| &mut it[..]).unwrap_or_default()
-    }
-
     /// Everyone, in the order of their connections and calls.
     pub fn into_list(self) -> Vec<(Topic, Subscriber<O>)> {
-        let of_topic = |(topic, all): (Topic, Vec<_>)| all.into_iter().map(move |it| (topic, it));
+        let of_topic =
+            |(topic, all): (Topic, SmallVec<_>)| all.into_iter().map(move |it| (topic, it));
         let mut list = Vec::from_iter(self.0.into_iter().flat_map(of_topic));
         list.sort_unstable_by_key(|(_, it): &(_, Subscriber<O>)| it.outlet.id());
         list
@@ -62,7 +61,7 @@ impl<O: Outlet> Audience<O> {
             return 0;
         }
         let send = |(topic, events)| {
-            let subscribers = self.of(&topic);
+            let subscribers = self.0.get_mut(&topic).map(|it| &mut it[..]).unwrap_or_default();
             subscribers.iter_mut().for_each(|it| it.send(&block.at, events));
             1 + subscribers.len()
         };

@@ -6,11 +6,12 @@ mod evidence;
 mod exports;
 pub mod feeds;
 mod forwarding;
+mod handler;
 mod listener;
 mod log;
+mod past;
 mod reads;
 pub mod records;
-mod revocations;
 mod server;
 mod servers;
 mod session;
@@ -21,7 +22,9 @@ use std::sync::Arc;
 pub use calls::Calls;
 pub use exports::{Exports, Reserved, export};
 pub use forwarding::Forwarding;
+pub use handler::{Handler, seatless_status};
 pub use listener::{Accepted, Listening, listen};
+pub use past::delete_copied;
 pub use reads::{Reads, start_desk, start_reads};
 pub use server::Server;
 pub use session::run as run_session;
@@ -29,7 +32,7 @@ pub use session::run as run_session;
 use crate::connection::Reply;
 use crate::node::Node;
 use crate::notices::Noticeboard;
-use crate::records::Archive;
+use crate::records::Inherited;
 use crate::{lead, sign};
 
 /// Everything that a connection can call on.
@@ -39,13 +42,14 @@ pub struct Services {
     pub forwarding: Arc<Forwarding>,
     pub reads: reads::Reads,
     pub feeds: feeds::Entrance,
+    /// Where the feeds' task runs.
+    pub feeding: tokio::runtime::Handle,
     pub finals: sign::Finals,
     pub evidence: Arc<sign::Evidence>,
-    pub archive: Arc<Archive>,
+    pub inherited: Arc<Inherited>,
     pub exports: Arc<Exports>,
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
-    pub revocations: revocations::Revocations,
     pub notices: Noticeboard,
 }
 

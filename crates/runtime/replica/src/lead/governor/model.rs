@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use host::Random;
-use ledger::Work;
+use ledger::{Arrears, Work};
 use strum::VariantArray;
 use wire::Stamp;
 
@@ -247,6 +247,19 @@ fn a_proof_is_cut_within_a_gap_and_waits_little_beside_floods_of_orders_and_liqu
 }
 
 #[test]
+fn liquidation_fills_the_time_that_orders_leave_and_builds_no_queue() {
+    for_seeds(|mut setup| {
+        (setup.loads, setup.pressure) = ([Load::Idle; CLASSES], 0.0);
+        setup.loads[Class::Background as usize] = Load::Endless;
+        setup.loads[Class::Orders as usize] = Load::Light(TICK);
+        let outcome = setup.run();
+        assert!((72..=85).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        assert!(outcome.longest_block <= 3_000, "{setup:?} {outcome:?}");
+        assert!(outcome.block_waits.iter().all(|it| *it <= 100), "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
 fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
     for_seeds(|setup| {
         let outcome = setup.run();
@@ -270,21 +283,11 @@ fn two_followers_that_are_slow_far_or_silent_change_nothing() {
         setup.followers[1] = [(100, 60_000), (100, END)][setup.costs[0] as usize % 2];
         let after = setup.run();
         assert!(after.busy() + 1 >= before.busy(), "{setup:?} {before:?} {after:?}");
-        // Slow ones are waited for while there is no pressure.
-        setup.pressure = 1.0;
-        setup.followers[..2].fill((300, 500));
-        assert!(setup.run().busy() + 1 >= before.busy(), "{setup:?}");
-    });
-}
-
-#[test]
-fn a_slower_follower_is_waited_for_while_the_leader_has_room_for_orders() {
-    for_seeds(|mut setup| {
-        (setup.followers[0].0, setup.pressure) = (150, 0.0);
-        let outcome = setup.run();
-        let bound = 3 * setup.round_trip + 30_000 + 3 * outcome.longest_block;
-        assert!(outcome.block_waits[1] <= bound, "{setup:?} {outcome:?}");
-        assert!((55..=70).contains(&outcome.busy()), "{setup:?} {outcome:?}");
+        for (percent, pressure) in [(150, setup.pressure), (300, 1.0)] {
+            setup.pressure = pressure;
+            setup.followers[..2].fill((percent, 500));
+            assert!(setup.run().busy() + 1 >= before.busy(), "{setup:?}");
+        }
     });
 }
 
@@ -371,7 +374,8 @@ fn a_long_search_for_breaches_does_not_swell_the_allowance_for_the_seizures_that
         let background =
             governor.cut(Demand::default(), Stamp(block * 1_000), block * 1_000, |_| None);
         governor.committed(block * 1_000);
-        let work = Work { background, ..Work::default() };
+        // In a pause it is not paced.
+        let work = Work { background, arrears: Arrears::Pause, ..Work::default() };
         governor.executed(Stamp(0), &work, u64::from(background) / 4, true, block * 1_000);
         background
     });
