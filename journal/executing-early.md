@@ -17,8 +17,8 @@ with records on one replica and parts written over 500 ms. Each row has 20 s.
 | The leader | 3 ms | 14.7; 41 | 12.3; 106 |
 | All five | 3 ms | 13.4; 39 | 12.1; 56 |
 
-Locks gained nothing, and the median order gained up to 1.5 ms. The orders' p99 is mostly one stall in the first run, whose cause was not traced.
-A commit takes about 2 ms here, and a block late in the crash takes 5, so a lock waits for the blocks ahead of it and not for its commit. A lock also needs followers: three sign its checkpoint, and its feed came from one.
+Locks gained nothing, and the median order gained up to 1.5 ms. The orders' high p99s come mostly from the first run, and their cause was not traced.
+A commit takes 2 to 3 ms here, and a block late in the crash takes 5, so a lock waits for the blocks ahead of it and not for its commit. A lock also needs followers: three sign its checkpoint, and its feed came from one.
 
 So it was not built. Try it again where a commit is long beside a block, as with replicas 2 ms apart, or once execution is cheaper and feeds read the leader.
 

@@ -3,9 +3,9 @@
 ## The problem
 
 Cuts were the largest known cause of a lock's p99: without them it fell from 71 ms to 33. Each second, all twenty replicas copied their changed rows and hashed them.
-The venue's five then wrote about 29 MB each, in under 100 ms, with a sync for each megabyte. That is 1.5 GB/s at a disk that the logs share.
+The venue's five then wrote about 29 MB each, in about 100 ms, with a sync for each megabyte. That is 1.5 GB/s at a disk that the logs share.
 
-The plan was to [save every 10 s](observers.md#certifying-and-saving). Neither a restart nor a proven read was allowed to get slower.
+The plan was to save every 10 s. Neither a restart nor a proven read was allowed to get slower.
 
 ## Eight ways, in one run
 
@@ -50,6 +50,18 @@ So the blocks that are cut and saved are those of 0.4.0, and a rolling upgrade n
 - **Observers and standbys copy their rows half a second late,** since they sign nothing. They cut the same blocks, and on one machine their work and writes no longer meet the replicas'.
 - **The trees are built as soon as a state is loaded.** The first cut after a restart used to begin that.
 
+**The built form has not been timed at full size.** The table's slices came after the cut and had one sync, and the other four changes have no figure of their own.
+Unchanged rows were about a quarter of a part in a crash at 6% of the size, which bounds what saving them less can gain.
+
+`restart-in-crash` still failed in both runs of an earlier form, which wrote over 500 ms after the cut, with records on every replica.
+
+| Seconds after the replicas start | Folders open | States loaded | Leader elected | Log replayed | Outage | Served |
+| --- | --- | --- | --- | --- | --- | --- |
+| First run | 0.20 | 0.83 | 0.86 | 1.81 | 2.96 | 92.6% |
+| Second | 0.18 | 0.76 | 0.78 | 1.83 | 2.92 | 93.8% |
+
+Writing during the cut should take about 0.3 s off that replay.
+
 ## What binds
 
 - **Certifying,** at 9 ms of the p99. It takes 4% of the executing thread and 0.13 cores of the recording thread, a third of which is SHA-256. All of it falls in the first 300 ms of a second, on a machine that has 22 of its 32 threads busy.
@@ -59,7 +71,9 @@ So the blocks that are cut and saved are those of 0.4.0, and a rolling upgrade n
 
 ## Next
 
-1. Cheaper execution shortens the replay and the catching up alike. It is the only lever that is large enough for `restart-in-crash`.
-2. Opening a folder reads every part to check it, and loading reads and checks them again. Checking once should save about 0.1 s.
-3. Save an account as its difference from its last copy. In a crash at 6% of the size, differences were a seventh of the changed accounts' bytes. It needs a new format, and 70 MB for the last copies.
+1. Time the built form, and `restart-in-crash`. `6997ce19` alternates it with the old writes, with collateral ledgers that copy 35 ms apart, and with a cut that is late only at two thirds of a second. It compiles, and has not run.
+2. Cheaper execution shortens the replay and the catching up alike. It is the only lever that is large enough for `restart-in-crash`.
+3. Opening a folder reads every part to check it, and loading reads and checks them again. Checking once should save about 0.1 s.
+4. Save an account as its difference from its last copy. In a crash at 6% of the size, differences were a seventh of the changed accounts' bytes. It needs a new format, and 70 MB for the last copies.
    With a chain of 32, in which receipts expire before they are saved again, a replica would write about 11 MB/s (estimated).
+5. Have observers save one cut in ten. Any subset of the replicas' blocks has their signatures. That would spare about 14 MB/s each (estimated), and lengthen a restore from their folders.
