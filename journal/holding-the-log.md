@@ -34,6 +34,22 @@ So both kinds of upgrade are the same, and no order of steps loses a record. Eac
 0.4.0 compares a hash of the checksums of each second's records. So a replica still encodes each record, into one buffer that it reuses, and takes its CRC. It no longer compresses or writes it.
 The rolling upgrade from a54a5ae5 shows that the values agree, since three replicas outvote any that differs.
 
+## What it gains
+
+`steady` at scale 0.03 with one collateral ledger, in test builds on three cores of a busy machine. Three runs alternated with the commit before observers. Each figure is the venue's total for 10 s, from each thread's `schedstat` and `io`.
+
+| | Before | After |
+| --- | --- | --- |
+| Records that five replicas wrote, MB | 18.4, 17.6, 17.3 | 0 |
+| Their processor time for records, or for the hash alone, ms | 335, 351, 352 | 118, 101, 119 |
+| Their log, MB | 15.0, 14.4, 14.3 | 14.0, 13.9, 13.8 |
+| Written to `held/` | | 0 |
+| Two observers' records, MB | | 6.8, 6.7, 6.8 |
+| Their log and snapshots, MB | | 10.9, 10.7, 10.0 |
+
+So a replica's disk loses more bytes than its whole log has. **But where observers share that disk, as in a drill on one machine, the total does not fall,** since each also writes a log and snapshots.
+The goal for one machine's disk needs observers that save less. Latency was not measured, and the later build has other changes too.
+
 ## Found on the way
 
 A replica noticed a task's panic only until the first of its tasks had ended well. None had ever ended, until the one that follows the list of servers returned at once in tests.
@@ -41,6 +57,8 @@ A replica noticed a task's panic only until the first of its tasks had ended wel
 ## Left to do
 
 - Measure the lock's p99 at full size, with and without this change alone.
+- Cut what observers write, for example by saving a snapshot far more rarely than replicas do.
+- `every_class_keeps_its_share_in_a_crash_with_stops_a_backlog_settlement_and_floods` once had a block of 16.1 ms against its limit of 16, when observers changed the simulator's order of events. It passes today. The cause was not traced, and may be the 15 steps that background work can take beyond its allowance.
 - The encoding for the hash could go once no replica of 0.4.0 is left, by hashing the bytes that feeds already encode.
 - While one observer is dead, replicas write their log twice until it is taken off the list, even after its place has been dropped.
 - A change of the list needs no signature and is copied by hand. `doctor` reports lists that differ.
