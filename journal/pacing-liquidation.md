@@ -22,6 +22,9 @@ Pacing makes a burst last longer. Most of the slowest seizure is another wait, t
 With a wait of 300 ms (`6b776153c`) it would be seized at the second. In the benchmark's `cascade 0.5 ms=2`, that made 6.6% more seizures in the crash, with no change in time, and left the fund with $47.23 million where it had 47.19.
 The audit's tests and the money search passed.
 
-**That change is withdrawn,** until one failure is settled. It changes the history of seed 16 of `money_is_conserved_and_events_rebuild_every_account`, and an account's credit is then $3.88 below what the test's model rebuilds.
-The account has added units of two assets whose prices are in doubt as `old`. The likely cause, which was not confirmed, has nothing to do with the wait: a report can be held back as suspect while its price is still
-`old`, since an accepted price is waiting for others. `Pricing::reported_low` then values added units at that report, and no event has announced it. Either an event must, or the model must follow the reports.
+**That change is withdrawn,** until one failure is fixed. It changes the history of seed 16 of `money_is_conserved_and_events_rebuild_every_account`, and an account's credit is then $3.88 below what the test's model rebuilds.
+The credit is right, and the cause has nothing to do with the wait. The account had added units of an asset whose price in force was 0.503896. An accepted price of 0.501925 had yet to come into force, so the doubt stayed `old`.
+The next report, 0.500851, was held back as suspect. Added units count at the reported price, as documented, which took off exactly that $3.879415. But a doubt that is `old` names no price, so no event announced it.
+Next, have an event give that price, follow it in the model and the audit, and restore the shorter wait.
+
+Pacing has not been timed on a cluster, so its effect on an order's p99 and on the slowest seizure is not known. By arithmetic, a burst of 60 ms beside orders that fill 30% of the thread now takes about 85.

@@ -48,6 +48,9 @@ A build took four to six minutes, so each step held several changes. The shares 
 The short path is the general rule, inlined where the order is known to be plain, so there is no second definition. The 64-bit paths test their range and fall back, so they need no bounds on money.
 A seeded test compares them with 128 bits, and debug builds compare every reserve.
 
+**Four threads were not timed.** The host had no four free cores, and the one run on a quiet machine ran out of time while building. The figures are against the start of 0.5.0, whose engine is that of 0.4.0 with the rules of version 6.
+`v5` runs 0.4.0's own engine in the same benchmark.
+
 ## What lost
 
 | Tried | Result |
