@@ -12,7 +12,7 @@ use wire::stream::{Request, Response};
 use wire::{KEYS, LedgerServers, QUORUM, ServerInfo};
 
 use crate::redial::Access;
-use crate::{Endpoint, Ledger};
+use crate::{Connection, Endpoint, Ledger};
 
 /// A list that is used after this long is asked for again.
 const LIFE: Duration = Duration::from_secs(2);
@@ -60,11 +60,16 @@ impl Ledger {
     /// Brings the list up to date, if three replicas answer.
     pub(crate) async fn ask_for_servers(&self) {
         let Some(list) = self.server_list() else { return };
-        let ask =
-            async |seat| match self.connect_to(seat).await.ok()?.call(&Request::Servers).await? {
+        let ask = async |seat| {
+            let connection = match self.surveyed_on(seat) {
+                Some(open) => open,
+                None => self.connect_to(seat).await.ok()?,
+            };
+            match connection.call(&Request::Servers).await? {
                 Response::Servers(servers) => servers.check().is_ok().then_some(servers),
                 _ => None,
-            };
+            }
+        };
         let asked = (0..KEYS).map(|seat| timeout(ANSWER_TIME_MAX, ask(seat)));
         let (mut asked, mut lists) = (FuturesUnordered::from_iter(asked), vec![]);
         while let Some(answer) = asked.next().await {
@@ -76,6 +81,12 @@ impl Ledger {
         list.known.send_modify(|known| {
             *known = listed_by_three(&lists).or(known.take()).or(Some(list.in_file.clone()));
         });
+    }
+
+    /// The open connection to a credible holder of `seat`, which saves a first feed four round trips.
+    fn surveyed_on(&self, seat: usize) -> Option<Connection> {
+        let Access::Replicas(finder, _) = self.redialer().access() else { return None };
+        finder.connection(seat).filter(|_| finder.roster().borrow().is_credible(seat))
     }
 
     fn server_list(&self) -> Option<&ServerList> {
