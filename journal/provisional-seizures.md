@@ -1,6 +1,6 @@
 # Provisional seizures
 
-A lapsed claim must be seized before it expires, even if its price is in doubt. From version 5 that sale is [provisional](../docs/collateral.md#held-units).
+A lapsed claim must be seized before it expires, even if its price is in doubt. From version 5 that sale is [provisional](../docs/specification.md#held-units).
 Its cash counts against a breach as the claim did, frees nothing, and is corrected up or down when a price is accepted.
 It shares the record of held units, with none held, so no stored layout changes. The correction has the reason `restated`, which released clients know.
 

@@ -104,7 +104,7 @@ said "Nothing was lost" whenever the statement agreed, though trades and transfe
 
 ## The statement in detail
 
-[The manual](../docs/protocol.md#the-statement) has the outcome of a comparison. A half of a repair runs before its block's proofs. If the repair of another link has handed this
+[The manual](../docs/specification.md#the-statement) has the outcome of a comparison. A half of a repair runs before its block's proofs. If the repair of another link has handed this
 one over to the venue's new keys, and it has not frozen since, it may keep those.
 
 For each owner and asset, both ends keep **totals**: the units ever seized from it, and ever paid to it. The venue counts a seizure when it is

@@ -1,7 +1,7 @@
 # Sealed claims
 
 Only an outage longer than the seizure window may leave bad debt. So every debt must be seized while its lien has a whole window left, and
-nothing may come to rest on the lien afterwards. From version 5 a claim makes its last seizure as it lapses, and is then [sealed](../docs/collateral.md#sealed-claims).
+nothing may come to rest on the lien afterwards. From version 5 a claim makes its last seizure as it lapses, and is then [sealed](../docs/specification.md#sealed-claims).
 
 A holding keeps one height, below which its claims are sealed, and the unconfirmed seizures from those claims. A holding with no seal has version 4's bytes.
 
