@@ -263,7 +263,7 @@ impl<T: Row> Table<T> {
     /// Owes `ticket` the dirty rows, which are then clean, and `part` of the others. Returns those.
     pub(crate) fn owe_changes(&mut self, ticket: &Ticket, encoder: Encoder<T>, part: Part) -> Bits {
         self.track();
-        let owed = std::mem::take(&mut self.tracking.dirty).with(part).below(self.len);
+        let owed = if part.of == 0 { Bits::default() } else { std::mem::take(&mut self.tracking.dirty).with(part).below(self.len) };
         self.grow_bits();
         self.owe(ticket, owed.clone(), Some(encoder));
         owed

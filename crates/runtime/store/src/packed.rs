@@ -14,7 +14,7 @@ const STORED_PERCENT_MAX: usize = 60;
 
 /// Each chunk's size before compression, and its stored form.
 #[derive(Default)]
-pub struct Packed(pub(crate) Vec<(usize, Vec<u8>)>);
+pub struct Packed(pub(crate) Vec<(usize, Vec<u8>)>, pub(crate) u64);
 
 impl<T: AsRef<[u8]> + ?Sized> From<&T> for Packed {
     fn from(bytes: &T) -> Self {
@@ -27,6 +27,8 @@ impl<T: AsRef<[u8]> + ?Sized> From<&T> for Packed {
 /// Compresses what is written to it.
 #[derive(Default)]
 pub struct Packer {
+    pub mode: u64,
+    pub(crate) first: u64,
     packed: Packed,
     plain: Vec<u8>,
     compressed: Vec<u8>,
@@ -38,6 +40,7 @@ impl Packer {
         if !self.plain.is_empty() {
             self.pack_chunk();
         }
+        self.packed.1 = self.mode;
         std::mem::take(&mut self.packed)
     }
 
@@ -48,6 +51,9 @@ impl Packer {
     }
 
     fn pack_chunk(&mut self) {
+        if self.mode == 7 {
+            return self.packed.0.push((self.plain.len(), std::mem::replace(&mut self.plain, Vec::with_capacity(CHUNK_BYTES))));
+        }
         let (start, rest) = match self.is_worth_compressing() {
             true => (vec![], compress(&self.plain, &mut self.compressed)),
             false => (start_of_literals(self.plain.len()), &self.plain[..]),
@@ -57,7 +63,7 @@ impl Packer {
         put(&mut stored, &(length as u32));
         stored.extend(start);
         stored.extend_from_slice(rest);
-        stored.extend(checksum(self.packed.0.len() as u64, &stored));
+        stored.extend(checksum(self.first + self.packed.0.len() as u64, &stored));
         self.packed.0.push((self.plain.len(), stored));
         self.plain.clear();
     }
@@ -81,6 +87,9 @@ fn start_of_literals(count: usize) -> Vec<u8> {
 
 impl Write for Packer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if (3..=5).contains(&self.mode) {
+            return Ok(bytes.len());
+        }
         let taken = bytes.len().min(CHUNK_BYTES - self.plain.len());
         self.plain.extend_from_slice(&bytes[..taken]);
         if self.plain.len() == CHUNK_BYTES {

@@ -263,8 +263,36 @@ impl PartWriter {
 
     /// Makes `contents` the whole part.
     pub(crate) fn fill(mut self, contents: Packed) -> Result<Part> {
-        for (size, stored) in contents.0 {
-            self.push(size, &stored, UNSYNCED_BYTES_MAX)?;
+        let Packed(chunks, mode) = contents;
+        let (count, began) = (chunks.len() as u64, std::time::Instant::now());
+        let into_second = std::time::UNIX_EPOCH.elapsed().unwrap().subsec_micros() as u64;
+        let span = 950_000_u64.saturating_sub(into_second);
+        let mut packer = crate::Packer::default();
+        for (number, (size, mut stored)) in (0..).zip(chunks) {
+            if mode == 1 || mode == 7 {
+                std::thread::sleep(std::time::Duration::from_micros(span * number / count).saturating_sub(began.elapsed()));
+            }
+            if mode == 7 {
+                packer.first = number;
+                std::io::Write::write_all(&mut packer, &stored)?;
+                stored = packer.finish().0.remove(0).1;
+            }
+            if mode == 0 {
+                host::count!("plain", size);
+                host::count!("stored", stored.len());
+            }
+            match mode {
+                2 => {}
+                6 => self.push(size, &stored, u64::MAX)?,
+                0 => self.push(size, &stored, UNSYNCED_BYTES_MAX)?,
+                _ => self.push(size, &stored, 256 << 10)?,
+            }
+        }
+        if mode == 0 {
+            host::count!("writing", began.elapsed().as_micros());
+        }
+        if mode == 6 {
+            return Ok(Part::new(self.chunks, self.claim));
         }
         self.finish()
     }

@@ -57,7 +57,7 @@ impl Threads for SystemThreads {
     }
 
     fn dedicated(&self, name: &str) -> Arc<dyn Executor> {
-        Arc::new(Queue::served_by(1, name, 0))
+        Arc::new(Queue::served_by(1, name, if ["cuts", "snapshot"].contains(&name) { crate::knob!("TW_NICE", 0) as i32 } else { 0 }))
     }
 }
 
