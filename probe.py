@@ -3,7 +3,7 @@ import collections, glob, os, statistics, struct, sys, time
 sys.path.insert(0, "../shared/studies/path/tools")
 import measure
 name = f"r{int(time.time())}"
-options = dict(count="0", TW_KEEPER="1", TW_NICE="19" if "candidate" in os.getcwd() else "0", **dict(x.split("=") for x in sys.argv[2:]))
+options = dict(count="0", TW_KEEPER="1", **dict(x.split("=") for x in sys.argv[2:]))
 kept = measure.run(name, sys.argv[1], "drills/cascade.toml", options)
 pct = lambda v, p: sorted(v)[int(len(v) * p)] / 1e3 if v else 0
 try:
@@ -21,7 +21,7 @@ for path in glob.glob("probe-runs/*.locks"):
         if 11e6 < r[0] < 50e6 and (r[0] + offset) % 1000000 < 970000:
             seconds[(r[0] + offset) // 1000000].append((*r, (r[0] + offset) % 1000000))
 print("mode n p50 p99 | median p99 of a 1st, 2nd second | 2nd: pooled p99, p99 by fifth | stage p99s")
-for mode, label in enumerate("old paced nodisk none passes certify cache later".split()):
+for mode, label in enumerate("old paced nodisk none passes certify cache low".split()):
     own = {s: v for s, v in seconds.items() if s // 2 % 8 == mode and len(v) > 100}
     waits = lambda rows: [r[6] - r[0] for r in rows]
     halves = [[v for s, v in own.items() if s % 2 == h] or [[]] for h in (0, 1)]
