@@ -21,7 +21,7 @@ for path in glob.glob("probe-runs/*.locks"):
         if 11e6 < r[0] < 50e6 and (r[0] + offset) % 1000000 < 970000:
             seconds[(r[0] + offset) // 1000000].append((*r, (r[0] + offset) % 1000000))
 print("mode n p50 p99 | median p99 of a 1st, 2nd second | 2nd: pooled p99, p99 by fifth | stage p99s")
-for mode, label in enumerate("old paced nodisk none passes certify cache low".split()):
+for mode, label in enumerate("old paced slices none passes certify cache low".split()):
     own = {s: v for s, v in seconds.items() if s // 2 % 8 == mode and len(v) > 100}
     waits = lambda rows: [r[6] - r[0] for r in rows]
     halves = [[v for s, v in own.items() if s % 2 == h] or [[]] for h in (0, 1)]

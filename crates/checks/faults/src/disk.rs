@@ -89,6 +89,10 @@ impl File for Slowed<dyn File> {
         self.0.size()
     }
 
+    fn begin_sync(&self, offset: u64, length: u64) {
+        self.0.begin_sync(offset, length)
+    }
+
     fn resize(&self, size: u64) -> io::Result<()> {
         self.0.resize(size)
     }

@@ -101,6 +101,8 @@ pub trait File: Send + Sync + 'static {
     /// Makes the contents and size durable. After a failure nothing is known about either.
     fn sync(&self) -> io::Result<()>;
 
+    fn begin_sync(&self, _offset: u64, _length: u64) {}
+
     /// Forgets any cached copy of the synced bytes, so that the next read shows what the disk has.
     fn evict(&self) -> io::Result<()> {
         Ok(())

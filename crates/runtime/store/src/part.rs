@@ -282,7 +282,15 @@ impl PartWriter {
                 host::count!("stored", stored.len());
             }
             match mode {
-                2 => {}
+                2 => {
+                    let start = self.chunks.end();
+                    self.push(size, &stored, u64::MAX)?;
+                    for quarter in 0..4 {
+                        self.chunks.file.begin_sync(start + quarter * stored.len() as u64 / 4, stored.len() as u64 / 4);
+                        let due = (4 * number + quarter) * (span.min(400_000) / count / 4).min(6_000);
+                        std::thread::sleep(std::time::Duration::from_micros(due).saturating_sub(began.elapsed()));
+                    }
+                }
                 6 => self.push(size, &stored, u64::MAX)?,
                 0 => self.push(size, &stored, UNSYNCED_BYTES_MAX)?,
                 _ => self.push(size, &stored, 256 << 10)?,
