@@ -17,6 +17,7 @@ mod notebook;
 mod observers;
 mod operations;
 mod overload;
+mod past;
 mod paths;
 mod reads;
 mod records;
