@@ -21,7 +21,11 @@ use crate::lateness::LAG_MAX;
 use crate::redial::Access;
 use crate::{Connection, Ledger, Overflow, Subscription};
 
-const SOURCES: usize = 2;
+static TRACE: std::sync::LazyLock<Option<parking_lot::Mutex<std::io::BufWriter<std::fs::File>>>> =
+    std::sync::LazyLock::new(|| {
+        let path = format!("{}/{}", std::env::var("FEED_TRACE").ok()?, std::process::id());
+        Some(std::io::BufWriter::new(std::fs::File::create(path).ok()?).into())
+    });
 const TICK: Duration = Duration::from_millis(50);
 /// A source is replaced once a block is this overdue. Most stalls in a crash end sooner.
 const OVERDUE_MAX: Duration = Duration::from_millis(250);
@@ -141,6 +145,11 @@ impl EventStreams {
     fn note(&mut self, index: usize, block: &BlockEvents) -> usize {
         let (stamp, now, source) = (block.at.stamp, Instant::now(), &mut self.sources[index]);
         source.last = (Some(stamp), now);
+        if let Some(trace) = &*TRACE {
+            use std::io::Write;
+            let (wall, leads) = (self.finder.host().clock.wall_micros(), self.finder.leads(source.seat));
+            _ = writeln!(trace.lock(), "{} {} {} {wall}", stamp.0, source.seat, u8::from(leads));
+        }
         self.seats[source.seat].refusal = None;
         if self.arrivals.back().is_none_or(|(newest, _)| *newest < stamp) {
             while self.arrivals.pop_front_if(|(_, at)| now - *at > 2 * OVERDUE_MAX).is_some() {}
@@ -160,7 +169,7 @@ impl EventStreams {
 
     fn review(&mut self) {
         let leader = (0..KEYS).find(|seat| self.finder.leads(*seat));
-        let is_overdue = |it: &&Source| self.overdue(it) > OVERDUE_MAX;
+        let is_overdue = |it: &&Source| TRACE.is_none() && self.overdue(it) > OVERDUE_MAX;
         let overdue = Vec::from_iter(self.sources.iter().filter(is_overdue).map(|it| it.seat));
         for seat in &overdue {
             if self.next_follower().is_some() {
@@ -170,7 +179,7 @@ impl EventStreams {
         if let Some(seat) = leader.filter(|seat| self.is_free(*seat, self.rest_of_leader(*seat))) {
             self.open(seat);
         }
-        let wanted = SOURCES - usize::from(self.sources().any(|seat| Some(seat) == leader));
+        let wanted = if TRACE.is_some() { 5 } else { 2 } - usize::from(self.sources().any(|seat| Some(seat) == leader));
         let followers = self.sources.iter().filter(|it| Some(it.seat) != leader);
         let opening = (0..KEYS).filter(|seat| {
             let since = self.seats[*seat].opening_since;
