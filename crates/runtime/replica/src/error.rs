@@ -2,6 +2,9 @@
 
 use std::io;
 
+/// Why a leader sends no log. Observers know a leader by these words, which 0.4.0 uses too.
+pub(crate) const LEADS: &str = "a leader feeds no standby";
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The configuration does not fit the deployment.

@@ -11,6 +11,7 @@ use wire::stream::Response;
 use wire::{Refusal, Stamp};
 
 use super::{Reply, Services};
+use crate::error::LEADS;
 use crate::limits::{SEED_LEASE, SEED_TIME_MAX, SEED_WAIT_MAX, time_to_read};
 
 /// Blocks are gathered for this long, so that each does not cost a write here and a sync there.
@@ -60,7 +61,7 @@ async fn send(
         reply.connection.outbox.room().await;
         node.require_sound()?;
         if node.status.borrow().leading.is_some() {
-            return Err(Refusal::unavailable("a leader feeds no standby"));
+            return Err(Refusal::unavailable(LEADS));
         }
         let newest = heads.borrow_and_update().as_ref().map(|head| {
             let wall = Stamp(head.block.stamp.0.saturating_sub(head.clock_offset.0));

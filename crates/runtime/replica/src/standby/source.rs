@@ -12,10 +12,11 @@ use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEYS, LogEntry, Refusal, Role, Span, Stamp, Version};
+use wire::{KEYS, LogEntry, QUORUM, Refusal, Role, Span, Stamp, Version};
 
 use super::{Copy, Metrics, position_of};
 use crate::config::{Config, member};
+use crate::error::LEADS;
 
 /// A follower is left once it has been silent for a pace and this long, or is that far behind.
 const QUIET_MIN: Duration = Duration::from_millis(400);
@@ -25,8 +26,8 @@ const QUIET_MAX: Duration = Duration::from_secs(10);
 const STAY_MIN: Duration = Duration::from_secs(2);
 /// The pause after a round of the replicas that brought nothing.
 const ROUND_GAP: Duration = Duration::from_millis(100);
-/// How long replicas that do not answer are waited for, once another has said that it lacks what
-/// comes next. They may have it, and a restart takes less.
+/// How long replicas that do not answer are waited for, once enough others have said that they lack
+/// what comes next. They may have it, and a restart takes less.
 const GONE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a new copy begins with.
@@ -43,6 +44,8 @@ enum Seed {
 enum Left {
     /// Its log does not pass through the copy's last entry.
     Gone,
+    /// It leads, so it sends nothing.
+    Leads,
     Other(String),
     Fault(Fault),
 }
@@ -52,6 +55,7 @@ impl Left {
     fn after(answer: Option<(u64, Response)>) -> Self {
         match answer {
             Some((_, Response::Refused(Refusal::RecordsGone { .. }))) => Self::Gone,
+            Some((_, Response::Refused(it))) if it == Refusal::unavailable(LEADS) => Self::Leads,
             Some((_, Response::Refused(refusal))) => Self::Other(refusal.to_string()),
             _ => Self::Other("it hung up".into()),
         }
@@ -86,6 +90,8 @@ pub struct Source {
     metrics: Arc<Metrics>,
     /// The first that a new copy asks for. It takes the next if no replica has that.
     first_seed: Seed,
+    /// How many replicas must lack what comes next, or lead, before it goes on without the others.
+    answers_min: usize,
     /// The last entry of the last copy that was given up.
     reached: Option<Position>,
     may_be_of_first_release: bool,
@@ -110,14 +116,17 @@ impl Source {
             status,
             metrics,
             first_seed: Seed::Newest,
+            answers_min: 1,
             reached: None,
             may_be_of_first_release: config.deployment.founding_version.is_none(),
             founding: None,
         })
     }
 
-    /// Has each new copy begin as early as the replicas' logs allow.
+    /// Has each new copy begin as early as the replicas' logs allow. Blocks that it skips may get no
+    /// records, so it skips none while most replicas are away. The ledger makes no blocks meanwhile.
     pub fn seed_early<R: Rules>(&mut self, config: &Config) {
+        self.answers_min = QUORUM;
         let founders = &config.deployment.ledgers[config.ledger.index()].replicas;
         // A file that lists a successor no longer gives the founding state.
         let state = config.founding_state::<R>().ok();
@@ -139,6 +148,7 @@ impl Source {
     /// Feeds `copy`, through any outage, until no replica can take it further.
     pub async fn fill(&mut self, copy: &Copy) -> Fault {
         let (mut seed, mut lacking, mut gone_since) = (self.first_seed, BTreeSet::new(), None);
+        let mut answered = BTreeSet::new();
         self.fruitless = 0;
         self.show_term(copy);
         loop {
@@ -146,10 +156,15 @@ impl Source {
             let (left, seat) = (self.read(copy, seed).await, self.seat);
             self.move_on();
             if self.fruitless == 0 {
-                (lacking, gone_since) = Default::default();
+                (lacking, answered, gone_since) = Default::default();
             }
             if matches!(left, Left::Gone) {
                 lacking.insert(seat);
+            }
+            if matches!(left, Left::Gone | Left::Leads) {
+                answered.insert(seat);
+            }
+            if !lacking.is_empty() && answered.len() >= self.answers_min {
                 gone_since.get_or_insert_with(Instant::now);
             }
             // A leader does not say.
@@ -159,6 +174,7 @@ impl Source {
             let cause = match left {
                 Left::Fault(fault) => return fault,
                 Left::Gone => "its log does not continue this copy's".to_owned(),
+                Left::Leads => LEADS.to_owned(),
                 Left::Other(cause) => cause,
             };
             // An outage is logged ever more rarely.

@@ -95,6 +95,41 @@ async fn a_ledger_goes_on_with_no_observer_and_they_miss_no_record_when_they_ret
 }
 
 #[tokio::test(start_paused = true)]
+async fn observers_that_return_before_the_replicas_that_hold_the_log_wait_for_them() {
+    for (wiped, are_observers_new) in [(1, false), (2, false), (2, true)] {
+        let mut group = group_of(Version::CURRENT, u64::MAX).await;
+        if !are_observers_new {
+            work(&group).await;
+        }
+        for observer in &mut group.observers {
+            observer.power_off();
+            if are_observers_new {
+                observer.machine.restore_disk(&DiskImage::default());
+            }
+        }
+        work(&group).await;
+        for seat in 0..wiped {
+            group.seats[seat].power_off();
+            group.seats[seat].machine.restore_disk(&DiskImage::default());
+            group.seats[seat].start();
+            group.serving(seat).await;
+        }
+        let last = work(&group).await;
+        group.seats[wiped..].iter_mut().for_each(Seat::kill);
+        group.observers.iter_mut().for_each(Observer::start);
+        pass(30_000).await;
+
+        group.seats[wiped..].iter_mut().for_each(Seat::start);
+        work(&group).await;
+        pass(15_000).await;
+        for index in 0..2 {
+            let records = group.observe(index, Request::Records { after: 0 }).await;
+            assert_eq!(read(records, 0, last).await.err(), None, "{wiped} {are_observers_new}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_can_hold_no_log_still_votes_and_purges() {
     let (mut group, seat) = (group_of(Version::CURRENT, u64::MAX).await, 0);
     let volume = group.world.machine("volume");
