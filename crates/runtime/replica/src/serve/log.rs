@@ -1,4 +1,5 @@
-//! Sends a standby the committed log, as fast as it reads. A leader never does, so no block waits for it.
+//! Sends a standby the committed log, as fast as it reads. A leader does so only until a listed observer
+//! has caught up, since it may be the last to hold what that one lacks.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -33,7 +34,7 @@ pub async fn ship(services: Arc<Services>, reply: Reply, start: Start) -> Refusa
 }
 
 async fn send(
-    Services { node, seeds, .. }: &Services,
+    services @ Services { node, seeds, .. }: &Services,
     reply: &Reply,
     start: Start,
 ) -> Result<Infallible, Refusal> {
@@ -57,10 +58,11 @@ async fn send(
     let mut shipper = shipper.map_err(refusal)?;
     let (mut heads, began) = (node.head.clone(), Instant::now());
     let mut lease_end = began + SEED_LEASE;
+    let mut may_lead = services.observer_on(&reply.connection).is_some();
     loop {
         reply.connection.outbox.room().await;
         node.require_sound()?;
-        if node.status.borrow().leading.is_some() {
+        if node.status.borrow().leading.is_some() && !may_lead {
             return Err(Refusal::unavailable(LEADS));
         }
         let newest = heads.borrow_and_update().as_ref().map(|head| {
@@ -74,6 +76,7 @@ async fn send(
         turn.iter().for_each(|turn| turn.lease(lease_end));
         reply.send(Response::Log { shipment: bytes, newest: reaches_end.then_some(newest) });
 
+        may_lead &= !reaches_end;
         turn = turn.filter(|_| shipper.is_seeding());
         if turn.is_some() && began.elapsed() > SEED_TIME_MAX {
             return Err(Refusal::unavailable("the snapshot was read too slowly"));

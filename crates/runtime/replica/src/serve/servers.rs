@@ -40,18 +40,22 @@ impl Services {
         Refusal::unless(is_listed, "only a listed feed server may ask that, after Identify")
     }
 
+    /// The listed observer that `connection` is from, if it has proved that.
+    pub(super) fn observer_on(&self, connection: &Connection) -> Option<Key> {
+        connection.identity.get().copied().filter(|it| self.node.config.servers().has_observer(*it))
+    }
+
     pub(super) fn hear_report(
         &self,
         connection: &Connection,
         kept: Kept,
     ) -> Result<Response, Refusal> {
         let listed = self.node.config.servers();
-        let Some(observer) = connection.identity.get().filter(|it| listed.has_observer(**it))
-        else {
+        let Some(observer) = self.observer_on(connection) else {
             return Err(Refusal::invalid("only a listed observer may report, after Identify"));
         };
         Refusal::unless_within("ranges", kept.records.len(), KEPT_RANGES_MAX)?;
-        self.node.reports.hear(*observer, Report { kept, heard_at: self.node.now() }, &listed);
+        self.node.reports.hear(observer, Report { kept, heard_at: self.node.now() }, &listed);
         self.node.hold_log_for_observers();
         Ok(Response::Accepted)
     }

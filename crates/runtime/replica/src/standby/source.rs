@@ -1,4 +1,5 @@
-//! Reads the log from one follower at a time, and leaves one that is silent, behind or elected.
+//! Reads the log from one follower at a time, and leaves one that is silent, behind or elected. An observer
+//! catches up from the leader if no follower has what it needs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEYS, LogEntry, QUORUM, Refusal, Role, Span, Stamp, Version};
+use wire::{KEYS, LogEntry, Origin, QUORUM, Refusal, Role, SecretKey, Span, Stamp, Version};
 
 use super::{Copy, Metrics, position_of};
 use crate::config::{Config, member};
@@ -44,7 +45,7 @@ enum Seed {
 enum Left {
     /// Its log does not pass through the copy's last entry.
     Gone,
-    /// It leads, so it sends nothing.
+    /// It leads, so it sends no more.
     Leads,
     Other(String),
     Fault(Fault),
@@ -90,8 +91,8 @@ pub struct Source {
     metrics: Arc<Metrics>,
     /// The first that a new copy asks for. It takes the next if no replica has that.
     first_seed: Seed,
-    /// How many replicas must lack what comes next, or lead, before it goes on without the others.
-    answers_min: usize,
+    /// An observer's key, for which a leader sends the log.
+    observer: Option<(SecretKey, Origin)>,
     /// The last entry of the last copy that was given up.
     reached: Option<Position>,
     may_be_of_first_release: bool,
@@ -116,7 +117,7 @@ impl Source {
             status,
             metrics,
             first_seed: Seed::Newest,
-            answers_min: 1,
+            observer: None,
             reached: None,
             may_be_of_first_release: config.deployment.founding_version.is_none(),
             founding: None,
@@ -126,7 +127,7 @@ impl Source {
     /// Has each new copy begin as early as the replicas' logs allow. Blocks that it skips may get no
     /// records, so it skips none while most replicas are away. The ledger makes no blocks meanwhile.
     pub fn seed_early<R: Rules>(&mut self, config: &Config) {
-        self.answers_min = QUORUM;
+        self.observer = Some((config.identity.clone(), config.origin()));
         let founders = &config.deployment.ledgers[config.ledger.index()].replicas;
         // A file that lists a successor no longer gives the founding state.
         let state = config.founding_state::<R>().ok();
@@ -148,28 +149,31 @@ impl Source {
     /// Feeds `copy`, through any outage, until no replica can take it further.
     pub async fn fill(&mut self, copy: &Copy) -> Fault {
         let (mut seed, mut lacking, mut gone_since) = (self.first_seed, BTreeSet::new(), None);
-        let mut answered = BTreeSet::new();
+        // A leader tells only an observer what it has.
+        let (all, enough) = if self.observer.is_some() { (KEYS, QUORUM) } else { (KEYS - 1, 1) };
+        let mut leader = None;
         self.fruitless = 0;
         self.show_term(copy);
         loop {
             self.fruitless += 1;
-            let (left, seat) = (self.read(copy, seed).await, self.seat);
+            let is_leader = leader.take_if(|it| *it == self.seat).is_some();
+            let asks_leader = is_leader && !lacking.is_empty() && self.fruitless > KEYS;
+            let (left, seat) = (self.read(copy, seed, asks_leader).await, self.seat);
             self.move_on();
             if self.fruitless == 0 {
-                (lacking, answered, gone_since) = Default::default();
+                (lacking, gone_since) = Default::default();
             }
-            if matches!(left, Left::Gone) {
-                lacking.insert(seat);
+            match left {
+                Left::Gone => _ = lacking.insert(seat),
+                Left::Leads => leader = Some(seat),
+                _ => {}
             }
-            if matches!(left, Left::Gone | Left::Leads) {
-                answered.insert(seat);
-            }
-            if !lacking.is_empty() && answered.len() >= self.answers_min {
+            if lacking.len() >= enough {
                 gone_since.get_or_insert_with(Instant::now);
             }
-            // A leader does not say.
-            let is_gone = lacking.len() >= KEYS - 1
-                || !lacking.is_empty() && gone_since.is_some_and(|it| it.elapsed() > GONE_PATIENCE);
+            let is_gone = lacking.len() >= all
+                || lacking.len() >= enough
+                    && gone_since.is_some_and(|it| it.elapsed() > GONE_PATIENCE);
             let is_gone = is_gone && self.fruitless >= KEYS;
             let cause = match left {
                 Left::Fault(fault) => return fault,
@@ -196,7 +200,8 @@ impl Source {
         }
     }
 
-    async fn read(&mut self, copy: &Copy, seed: Seed) -> Left {
+    /// If it `asks_leader`, an observer first proves who it is.
+    async fn read(&mut self, copy: &Copy, seed: Seed, asks_leader: bool) -> Left {
         let rounds = (self.fruitless / KEYS).min(8);
         let patience = self.pace + (QUIET_MIN * (1 << rounds)).min(QUIET_MAX);
         // A greeting takes several round trips.
@@ -205,6 +210,15 @@ impl Source {
             Ok(Err(error)) => return Left::Other(error.to_string()),
             Err(_) => return Left::Other("it does not answer, or its peers do not".into()),
         };
+        if let Some((key, origin)) = self.observer.as_ref().filter(|_| asks_leader) {
+            let greeting = connection.identify(key, *origin, self.ledger.identities()[self.seat]);
+            match timeout(2 * patience, greeting).await {
+                Ok(Ok(())) => {}
+                // It is of 0.4.0 or does not list this observer, so it has held nothing for it.
+                Ok(Err(refusal)) if !refusal.is_retryable() => return Left::Gone,
+                _ => return Left::Other("it does not answer the greeting".into()),
+            }
+        }
         let after = copy.mirror.resume_after().map(|it| (it.term, it.index));
         let mut earliest = 0;
         if after.is_none() && seed != Seed::Newest {

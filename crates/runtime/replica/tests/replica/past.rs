@@ -130,6 +130,39 @@ async fn observers_that_return_before_the_replicas_that_hold_the_log_wait_for_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn observers_catch_up_from_a_leader_that_alone_holds_the_log() {
+    let mut group = group_of(Version::CURRENT, u64::MAX).await;
+    work(&group).await;
+    group.observers.iter_mut().for_each(Observer::power_off);
+    work(&group).await;
+    let [leader, followers @ ..] = group.ranks().await;
+    for seat in followers {
+        group.seats[seat].power_off();
+        group.seats[seat].machine.restore_disk(&DiskImage::default());
+        group.seats[seat].start();
+        group.serving(seat).await;
+    }
+    let last = work(&group).await;
+    group.observers.iter_mut().for_each(Observer::start);
+    pass(15_000).await;
+    assert_eq!(group.leader().await, leader);
+    for index in 0..2 {
+        let records = group.observe(index, Request::Records { after: 0 }).await;
+        assert_eq!(read(records, 0, last).await.err(), None);
+    }
+
+    // Even an observer is sent no more than it needs to catch up.
+    let (connection, own) = (group.connect(leader).await, &group.observers[0].config);
+    let replica = group.seats[leader].config.identity.public();
+    connection.identify(&own.identity, (own.deployment.id, HOME), replica).await.unwrap();
+    let newest = group.serving(leader).await.executed;
+    let request = Request::Log { after: Some((newest.term, newest.number)) };
+    let mut log = connection.subscribe(0, &request, client::Overflow::Wait);
+    assert!(matches!(next(&mut log).await, Response::Log { .. }));
+    assert!(matches!(next(&mut log).await, Response::Refused(Refusal::Unavailable { .. })));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_that_can_hold_no_log_still_votes_and_purges() {
     let (mut group, seat) = (group_of(Version::CURRENT, u64::MAX).await, 0);
     let volume = group.world.machine("volume");

@@ -64,6 +64,8 @@ async fn a_gap_between_records_is_filled_through_any_power_cut() {
         observer.start();
         comes_to_serve(&group, 0, &records).await;
     }
+    // The last gap reaches past those records, to the snapshot that it took.
+    comes_to_serve(&group, 0, &group.records().await).await;
     assert_eq!(group.observer_metric(0, "record_gaps").await, 0.0);
 }
 
