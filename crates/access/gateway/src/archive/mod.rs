@@ -32,6 +32,8 @@ const GATHER: Duration = Duration::from_millis(25);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Records bring new handovers at once, so this matters only after a gap or an upgrade.
 const HANDOVERS_EVERY: Duration = Duration::from_secs(60);
+/// The venue's newest stamp may be this old, and so earlier than the ids of a history that has just stopped.
+const VENUE_CLOCK_LAG: Duration = Duration::from_secs(1);
 
 type Queued = ((LedgerId, Record), OwnedSemaphorePermit);
 /// What has gone wrong with each ledger's blocks since some were last stored.
@@ -55,9 +57,11 @@ pub async fn keep(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), history::Error> {
     // Either clock may be behind, so it waits a moment to hear the venue's.
-    _ = gateway.venue().now().await;
-    let now = Stamp(gateway.0.host.clock.wall_micros());
-    writer.number_from_clocks(now, gateway.venue().newest().unwrap_or_default().stamp);
+    let wall_time = || Stamp(gateway.0.host.clock.wall_micros());
+    if gateway.venue().now().await.is_ok_and(|theirs| theirs > wall_time()) {
+        sleep(VENUE_CLOCK_LAG).await;
+    }
+    writer.number_from_clocks(wall_time(), gateway.venue().newest().unwrap_or_default().stamp);
     let (queue, mut queued) = mpsc::unbounded_channel();
     let keeper = Keeper {
         history: writer.history(),
