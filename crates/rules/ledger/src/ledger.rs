@@ -244,13 +244,14 @@ impl<R: Rules> Ledger<R> {
     }
 
     pub(crate) fn tables(&mut self) -> Vec<Listed<'_>> {
-        // They come last, so that earlier versions' tables keep their numbers.
-        let sessions = (self.version >= Version::V6).then(|| self.sessions.listed());
-        [self.receipts.listed(), self.backlog.listed()]
-            .into_iter()
-            .chain(self.rules.tables())
-            .chain(sessions.into_iter().flatten())
-            .collect()
+        let mut tables = vec![self.receipts.listed(), self.backlog.listed()];
+        tables.extend(self.rules.tables());
+        if self.version >= Version::V6 {
+            // Cuts know a table by its place. So these move no fixed table, and no added one moves these.
+            let place = tables.iter().position(|it| it.is_added).unwrap_or(tables.len());
+            tables.splice(place..place, self.sessions.listed());
+        }
+        tables
     }
 
     pub(crate) fn reindex(&mut self) -> io::Result<()> {

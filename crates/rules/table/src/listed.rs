@@ -19,6 +19,8 @@ pub struct Listed<'a> {
     kind: Kind<'a>,
     /// An index that belongs to it.
     index: Option<&'a mut dyn AnyTable>,
+    /// Whether the state may gain more like it while it runs. Such tables follow all others.
+    pub is_added: bool,
 }
 
 enum Kind<'a> {
@@ -30,7 +32,7 @@ impl<'a> Listed<'a> {
     pub fn stored<T: Row + Sync + BorshSerialize + BorshDeserialize>(
         table: &'a mut Table<T>,
     ) -> Self {
-        Self { kind: Kind::Stored { table, is_numbered: true }, index: None }
+        Self { kind: Kind::Stored { table, is_numbered: true }, index: None, is_added: false }
     }
 
     /// A stored table whose rows point to lists, which `warm_lists` starts fetching from memory.
@@ -54,12 +56,12 @@ impl<'a> Listed<'a> {
     where
         T: Row + Sync + BorshSerialize + BorshDeserialize,
     {
-        Self { kind: Kind::Stored { table, is_numbered: false }, index: None }
+        Self { kind: Kind::Stored { table, is_numbered: false }, index: None, is_added: false }
     }
 
     /// A table that is never saved, since it is rebuilt from the others.
     pub fn index<T: Row>(table: &'a mut Table<T>) -> Self {
-        Self { kind: Kind::Index(table), index: None }
+        Self { kind: Kind::Index(table), index: None, is_added: false }
     }
 
     pub(crate) fn with(self, index: Self) -> Self {

@@ -125,7 +125,9 @@ impl Rules for Venue {
         tables.extend(self.traders.claims.tables());
         tables.push(self.treasury.write_downs.corrections.listed());
         // These stay last, since there is one more for each ledger that is added.
+        let fixed = tables.len();
         tables.extend(self.treasury.repairs.all_totals().map(|totals| totals.listed()));
+        tables[fixed..].iter_mut().for_each(|it| it.is_added = true);
         tables
     }
 
