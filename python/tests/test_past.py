@@ -56,5 +56,5 @@ def test_every_event_that_a_feed_can_carry_has_a_type_that_fits_the_schema(clust
         else:
             untyped.add(name)
     in_no_feed = "pool operated restored supply_cap outflow_limit grace settlement write_down"
-    assert untyped == {*in_no_feed.split(), "repayment", "correction"}
+    assert untyped == {*in_no_feed.split(), "repayment", "correction", "gate_moved"}
     assert events.parse({"type": "newer", "size": "1"}).model_extra == {"size": "1"}

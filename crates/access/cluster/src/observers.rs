@@ -28,6 +28,17 @@ impl Site {
         Vec::from_iter(listed.filter(|it| self.keys(*it).identity_path().exists())).into_iter()
     }
 
+    /// The entries of those observers and feed servers. Any others are run by someone else.
+    pub(crate) fn own_servers(&self) -> Vec<ServerInfo> {
+        let listed = |ledger| self.deployment().servers_of(ledger);
+        let entry = |server| match server {
+            Process::Observer(ledger, index) => Some(listed(ledger).observers.remove(index)),
+            Process::FeedServer(index) => Some(listed(LedgerId::VENUE).feed_servers.remove(index)),
+            _ => None,
+        };
+        self.observers().chain(self.feed_servers()).filter_map(entry).collect()
+    }
+
     /// Lists `count` observers for each founding ledger that has none, and with them the venue's feed
     /// servers. The list is written last, so this can be interrupted and done again.
     pub(crate) fn list_observers(&mut self, count: usize) -> Result<()> {

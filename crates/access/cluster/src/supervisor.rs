@@ -140,10 +140,9 @@ impl Cluster {
         let listed = self.site.deployment().ledgers.iter().flat_map(|ledger| &ledger.replicas);
         let founders = self.site.replicas().zip(listed).filter(|(_, it)| it.generation == 0);
         let (replicas, listed): (Vec<_>, Vec<_>) = founders.unzip();
-        let servers = self.site.deployment().servers.0.values();
-        let servers = servers.flat_map(|it| it.observers.iter().chain(&it.feed_servers));
+        let servers = self.site.own_servers();
         (listed.iter().flat_map(|it| [&it.peer_address, &it.client_address, &it.metrics_address]))
-            .chain(servers.flat_map(|it| [&it.client_address, &it.metrics_address]))
+            .chain(servers.iter().flat_map(|it| [&it.client_address, &it.metrics_address]))
             .try_for_each(|address| ports::await_free(address))?;
         replicas
             .into_iter()
