@@ -8,6 +8,7 @@ use cluster::keys;
 use host::Host;
 use replica::Options;
 use replica::observer::{Config, run};
+use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
 use wire::LedgerId;
 
 use super::replica::connections_max;
@@ -47,6 +48,11 @@ pub struct Observer {
     /// [default: a tenth of the free disk]
     #[arg(long, value_name = "MIB")]
     summaries_mib: Option<u32>,
+    /// Use only processors that are otherwise idle, on a machine that also runs a replica
+    // The replica's threads then wait less. It is off by default, since on a full machine the observer
+    // would fall behind without end. See journal/where-the-time-goes.md.
+    #[arg(long)]
+    background: bool,
     #[command(flatten)]
     deployment: DeploymentFile,
     #[command(flatten)]
@@ -56,6 +62,9 @@ pub struct Observer {
 impl Observer {
     pub async fn run(self, _: Output) -> Outcome {
         require_overflow_checks()?;
+        if self.background {
+            use_only_idle_processors()?;
+        }
         let deployment = Arc::new(self.deployment.read()?);
         let ledger = ledger_named(&deployment, &self.ledger)?;
         let identity = keys::read(&keys::Folder(self.keys).identity_path())?;
@@ -77,4 +86,12 @@ impl Observer {
         })
         .await
     }
+}
+
+/// The threads that this one starts later inherit that.
+fn use_only_idle_processors() -> std::io::Result<()> {
+    let idle = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+    let own = thread_priority::thread_native_id();
+    thread_priority::set_thread_priority_and_policy(own, ThreadPriority::Min, idle)
+        .map_err(std::io::Error::other)
 }

@@ -80,7 +80,7 @@ struct Conductor<'a> {
 /// Runs a scenario. Once the cluster is up, whatever goes wrong is in the report.
 pub async fn conduct(source: &Source, setup: &Setup) -> Result<Report> {
     let scenario = &source.read()?;
-    let stage = &Stage::set(scenario, &setup.ground, &*setup.progress).await?;
+    let stage = &Stage::set(scenario, setup).await?;
     let site = stage.site().clone();
     let (host, (words, heard)) = (Host::real(), mpsc::unbounded_channel());
     let client = Client::new(host.clone(), site.deployment().clone());

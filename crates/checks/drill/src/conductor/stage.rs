@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use wire::{KEYS, LedgerId, QUORUM, ReplicaId, ReplicaStatus, Role, Span};
 
 use super::wiring::{InForce, Wiring, absent, paused};
-use super::{Ground, disks};
+use super::{Ground, Setup, disks};
 use crate::measure::{NEVER, UsageMeter, stolen_time};
 use crate::report::Staged;
 use crate::scenario::{Disk, Event, Happening, Outage, Replicas, Scenario};
@@ -51,16 +51,13 @@ pub struct Stage {
 
 impl Stage {
     /// Founds and starts the cluster, unless it is running.
-    pub async fn set(
-        scenario: &Scenario,
-        ground: &Ground,
-        progress: &dyn Fn(&str),
-    ) -> Result<Self> {
+    pub async fn set(scenario: &Scenario, setup: &Setup) -> Result<Self> {
+        let Setup { ground, untimed, progress, .. } = setup;
         let (site, wiring) = match ground {
             Ground::Running(site) => (site.clone(), None),
             Ground::Found { folder, program } => {
                 progress("founding a cluster");
-                let wiring = Wiring::found(scenario, folder, program).await?;
+                let wiring = Wiring::found(scenario, folder, program, *untimed).await?;
                 (wiring.cluster.site().clone(), Some(Arc::new(wiring)))
             }
         };

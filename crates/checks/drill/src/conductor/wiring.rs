@@ -33,7 +33,12 @@ pub struct Wiring {
 
 impl Wiring {
     /// Founds the cluster, and gives each of its processes a line to this one.
-    pub async fn found(scenario: &Scenario, folder: &Path, program: &Path) -> Result<Self> {
+    pub async fn found(
+        scenario: &Scenario,
+        folder: &Path,
+        program: &Path,
+        untimed: bool,
+    ) -> Result<Self> {
         let collateral_ledgers = scenario.population.ledger_share.len() as u16;
         let (markets, protocol, overtime) = (vec![], scenario.protocol, scenario.overtime);
         let plan = Plan {
@@ -56,10 +61,11 @@ impl Wiring {
             site.replicas().chain(site.observers()).chain(site.feed_servers()).chain(relays)
         {
             let mut switch = Switch::new(Conditions::default());
-            wiring.cluster.set_arguments(
-                process,
-                [format!("--drill={}", switch.listen(&Host::real()).await?)],
-            );
+            let line = format!("--drill={}", switch.listen(&Host::real()).await?);
+            // An untimed drill may share a full machine, on which they would get no time at all.
+            let yields = matches!(process, Process::Observer(..)) && !untimed;
+            let background = yields.then(|| "--background".to_owned());
+            wiring.cluster.set_arguments(process, [line].into_iter().chain(background));
             wiring.switches.insert(process, switch);
         }
         wiring.set_conditions(&[]);
