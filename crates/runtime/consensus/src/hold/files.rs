@@ -12,6 +12,7 @@ use bytes::Bytes;
 use host::Folder;
 use store::{Manifest, Snapshot};
 
+use crate::format::skip::has_skipped;
 use crate::format::{Record, decode, encode};
 use crate::{HeldBound, Observers, Position};
 
@@ -153,6 +154,31 @@ impl Files {
         self.write(BASE, &with_checksum(&base))?;
         self.base = Some(base);
         Ok(())
+    }
+
+    /// The base, if the entries here lead from it to a log that is purged through this index.
+    pub fn base_that_leads_to(&self, purged: u64) -> Option<&Base> {
+        let base = self.base.as_ref()?;
+        let mut reached = base.manifest.header.last.index;
+        while reached < purged {
+            let (_, run) = self.runs.range(..=reached).next_back()?;
+            reached = Some(run.last.index).filter(|last| *last > reached)?;
+        }
+        Some(base)
+    }
+
+    /// Keeps such a base `until` a later entry, and returns whether there is one.
+    pub fn extend_base(&mut self, purged: u64, until: Position) -> io::Result<bool> {
+        let Some(base) = self.base_that_leads_to(purged).cloned() else { return Ok(false) };
+        self.finish_base(base.manifest, until, base.bytes).map(|()| true)
+    }
+
+    /// The base, unless a gap keeps an observer from getting past its last restore. That one would
+    /// return to it for ever.
+    pub fn usable_base(&self, purged: u64) -> Option<&Base> {
+        let Base { manifest, until, .. } = self.base.as_ref()?;
+        let is_before_restore = has_skipped(manifest.header.last.term, until.term);
+        self.base_that_leads_to(if is_before_restore { purged.min(until.index) } else { 0 })
     }
 
     /// A piece of the base, unless that no longer ends at `last`.

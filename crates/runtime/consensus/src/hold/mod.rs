@@ -156,7 +156,11 @@ impl Hold {
             let is_hashed = own.header().hash.is_some();
             let until = if is_restore || !is_hashed { next } else { own.last().into() };
             let is_needed = (is_restore || !has_started) && observers.slowest < until;
-            if is_needed {
+            // An observer may have missed an earlier restore too.
+            let purged = purged(store);
+            let extend = move |files: &mut Files| files.extend_base(purged, until);
+            let has_older = is_needed && is_restore && self.with_files(extend).await?;
+            if is_needed && !has_older {
                 let written = self.write_base(manifest_of(&own), own, until, observers).await;
                 if written.is_err() {
                     drop(self.with_files(Files::remove_base).await);
@@ -191,10 +195,16 @@ impl Hold {
     pub async fn start(&self, store: &Store, own: Option<&Snapshot>) -> io::Result<Option<Start>> {
         let (own, last) = (own.cloned(), store.last().map_or(0, |it| it.term));
         let is_restore = own.as_ref().is_some_and(|it| has_skipped(it.last().term, last));
+        let purged = purged(store);
         let choose = move |files: &mut Files| {
-            Ok(match &files.base {
-                Some(base) if !is_restore => Some(Start::Base(base.manifest.clone())),
-                _ => own.filter(|_| is_restore || !files.has_started).map(Start::Snapshot),
+            let base = if is_restore {
+                files.base_that_leads_to(purged)
+            } else {
+                files.usable_base(purged)
+            };
+            Ok(match base {
+                Some(base) => Some(Start::Base(base.manifest.clone())),
+                None => own.filter(|_| is_restore || !files.has_started).map(Start::Snapshot),
             })
         };
         self.with_files(choose).await
