@@ -60,10 +60,11 @@ None of these was timed.
 
 ## The simulator
 
-With voters still writing records, about 215 seeds were clean. With observers alone, seeds 200 to 399 had one failure, **which is not fixed**.
+With voters still writing records, about 215 seeds were clean. With observers alone, seeds 200 to 399 had one failure.
 In seed 322 the venue was restored twice. One observer was cut off or paused from the first restore until the second, and the other's state went wrong, so it dropped its records.
 By the code, the second restore's base replaced the first, and the blocks between the two were let go. Voters should keep the older base while the log that they hold still leads from it to the newer.
 They must check that it does, or an observer would go back to that base for ever.
+Seed 39359 then failed in the same way, and voters now do both. That helps only where the restored folder has its `held/`, as the simulator's whole disks do.
 
 ## What is left
 

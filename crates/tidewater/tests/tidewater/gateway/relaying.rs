@@ -13,8 +13,11 @@ async fn a_backlog_is_listed_streamed_and_delivered_and_junk_is_refused_and_coun
     lock_ones(&alice, 1_100).await;
     let waiting = async || each(&web.peek("/v1/lanes").await["lanes"], "/waiting");
     becomes(json!([1_100, 0, 0]), waiting).await;
+    // The next call may read a follower with an older checkpoint, so these very proofs are kept.
+    let proofs = std::cell::Cell::new(Value::Null);
     let ends = async || {
         let listed = web.peek(&format!("{TO_VENUE}/proofs")).await;
+        proofs.set(listed["proofs"].clone());
         let count = |it: &Value| it["run"]["messages"].as_array().unwrap().len();
         (
             Vec::from_iter(listed["proofs"].as_array().unwrap().iter().map(count)),
@@ -22,7 +25,7 @@ async fn a_backlog_is_listed_streamed_and_delivered_and_junk_is_refused_and_coun
         )
     };
     becomes((vec![1_024, 76], json!(false)), ends).await;
-    let proofs = web.get(&format!("{TO_VENUE}/proofs")).await["proofs"].take();
+    let proofs = proofs.take();
 
     let mut forged = proofs[0].clone();
     forged["run"]["messages"][0] = forged["run"]["messages"][1].clone();
