@@ -7,7 +7,7 @@ They shared three cores of a busy machine, so only answers were judged, and not 
 
 Five Python clients traded. Three more keys raced each order against a later cancel of its session, asked for a list, and sent the order again. Eleven readers of the binary stream
 and four of the WebSocket followed books, trades and accounts, and some moved between servers every few seconds. Each update and snapshot was compared with the observers' records.
-The check caught a dropped update, a swapped one and a false refusal that were planted in a record.
+The check caught a dropped update, a swapped one and a false refusal that were planted in a record. Its pattern for trades raised false alarms in two runs: it missed the ids that follow a restore, and once matched other bytes.
 
 | Promise | Checked | Broken |
 | --- | --- | --- |
@@ -33,6 +33,7 @@ The simulator's seed 69 lost records in a second way: only the leader held the l
 
 An observer now gives up its place only when three replicas lack what comes next, and the others lack it too or stay silent for 5 s. A leader sends the log to a listed observer that no follower could serve, until it has caught up.
 Waiting for all five was rejected, since one dead machine would then keep both observers from ever recording again. A plain standby keeps no records, and still goes by one answer.
+With that, the same steps on real processes left no gap and a clean audit, and seed 69 passes.
 
 **What is left.** If three replicas lack the log and its holders are away for over 5 s, the records are still lost. The whole cure is for replicas to keep what no observer has records of, with the state from before it,
 and for an observer to execute that later. `doctor` does not report a gap in the records, though `TidewaterRecordsHaveGap` does.
