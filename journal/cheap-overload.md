@@ -74,7 +74,7 @@ Every cancel that was sent by itself was served, no outcome was unknown, and eac
 
 **Through gateways this was worse than revoking.** Those runs let in a barrier for each 16 steps. Execution was as busy as before and served 30% fewer orders, so a barrier probably costs as much as several. That was not profiled.
 Even so the ration ran out, and the rest waited for their deadlines. So it is now one in 128, and a Rust client sends none for a second after one is shed.
-That should restore the share served, and put most refusals in a flood at 3 s. **It has not been run at full size.**
+That should restore the share served, and put most refusals in a flood at 3 s. **It did not:** one run of `6086d7e9` through gateways served 9.7%, with orders at 4.3 s at p99 and 3.1 s at the median. That run also had observers, on a machine that was already full.
 
 **The cost of a shed order.** A small drill of single orders capped the venue's links at 24 Mbit/s, and offered 3,000, 8,000 and then 24,000 a second. It ran on four cores of a busy machine, twice at `216fcac0` and once at `6b913e0d`.
 

@@ -50,3 +50,51 @@ Stages are rounded up to a histogram's bucket. The product used 17.8 of the 32 p
 - **More work.** Even in the best run, a venue block took 9 ms at p99 and waited 18 to 51 ms to start. Those are the bursts of liquidation, and the cuts.
 
 So the order of work is to write less, to pace cuts and liquidation, and then to shorten the waits for blocks.
+
+## With observers, feed servers, paced snapshots and sessions
+
+**On one machine these made the crash worse at first.** Three runs of `6086d7e9` alternated with release 0.4.0, on a host that stole up to 0.8 of a core.
+
+| | 0.4.0 | `6086d7e9` |
+| --- | --- | --- |
+| Orders served, % | 81.1; 100; 100 | **90.2; 94.5; 93.2** |
+| Lock p99, ms | 154; 161; 172 | 142; 112; 143 |
+| Its median, ms | 33; 21; 18 | 27; 23; 25 |
+| Order p99, ms | 1,012; 194; 142 | 1,016; 297; 578 |
+| Slowest seizure, ms | 918; 897; 967 | 1,245; 1,303; 1,229 |
+| The product's cores | 15.6; 16.3; 16.2 | 18.3; 18.3; 18.3 |
+
+The venue's replicas fell from 12.5 cores to 10.5, partly since they served less. But eight observers took 3.7, and the feed servers 0.3. The disk gained nothing, since two observers write what five replicas' records did.
+Threads then waited for a processor three to four times as long: the leader's signature checks for 0.9 cores against 0.2. Low priority makes those the first to starve, and the leader sheds.
+
+So the observers' priority was tried three ways, in six runs of `773fcc8a`. They are in the order in which they ran.
+
+| Observers | Cores stolen | Served, % | Lock p50; p99, ms | Order p99, ms | Cores that the leader's checks waited for |
+| --- | --- | --- | --- | --- | --- |
+| Idle priority | 0.7 | 97.5 | 32; 199 | 852 | 0.70 |
+| Niceness 19 | 0.1 | 96.6 | 20; 95 | 401 | 0.67 |
+| The usual | 0 | 97.9 | 20; 124 | 1,008 | 0.80 |
+| Idle priority | 0 | **100** | 15; **64** | 97 | 0.35 |
+| Niceness 19 | 0 | 98.0 | 17; 92 | 627 | 0.67 |
+| Idle priority | 0 | **100** | 15; **62** | 95 | 0.31 |
+
+Niceness gains little. The likely reason is that Linux wakes a thread at once on a processor that runs only idle tasks, and not on one that runs a nice task. So `tidewater observer --background` takes idle priority, and timed drills use it.
+It is off by default, since on a full machine such an observer gets almost no time. This lowers no cost: it only decides who waits.
+
+| In the two quiet runs at idle priority | Mean of all locks, ms | Mean of the slowest 1%, ms |
+| --- | --- | --- |
+| The trader signs it | 0.6; 0.6 | 9; 5 |
+| Its home block is cut | 4.2; 4.2 | 13; 12 |
+| That block commits | 3.8; 3.7 | 19; 13 |
+| Its proof's block is cut | 2.0; 1.9 | 4; 5 |
+| The feed shows the claim | 8.6; 8.6 | 38; 36 |
+
+The median is unchanged, at 4.6 times the limit, and the p99 is 20 times it. The disk's stalls were absent from these two runs, and present in the first.
+The leader executed for 0.58 of the time, and waited for a processor for 0.10. Its blocks took 13 ms at p99, and waited 26 ms to start. The product used 20 processors in the crash, and the load 4.7.
+
+## What stands in the way
+
+1. **Processors.** About 25 of 32 threads are busy, on what are probably 16 cores. Observers repeat the signature checks and the unsaved cuts, which they need not. The collateral ledgers take 5 cores for 6,000 operations a second.
+2. **The venue's thread.** Half of the slowest locks' time is there. Execution still takes 0.58 of it, so the shorter paths and the pacing of liquidation show no gain here, and blocks still take 13 ms at p99. Sessions added a look-up to each order, which was not timed alone.
+3. **The disk,** at 520 MB/s. Seven processes now write the venue's log and snapshots.
+4. **Memory** rose from 1.9 GB to 2.5, probably for the ten seconds of events that feeds keep.
