@@ -190,7 +190,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Baselines](baselines.md)
 - [Timing version 4](timing-version-4.md)
 - [What each role needs, and what it takes](replica-roofline.md)
-- [Where the time goes on one machine](where-the-time-goes.md)
+- [Where the time goes on one machine](stages-on-one-machine.md)
 - [Where the processors go in a crash](cores-in-a-crash.md)
 - [What `worst-day` costs the venue](worst-day-traffic.md)
 - [`cascade` at full size, from version 2 of the rules to the governor](full-size-runs.md)

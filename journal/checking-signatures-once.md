@@ -3,7 +3,7 @@
 ## The problem
 
 In `cascade` on one machine, checking the venue's signatures five times took 9.5 of the 26 cores in use
-(`where-the-time-goes.md`). The promise to keep is that no single replica or gateway can forge a trader's command.
+(`stages-on-one-machine.md`). The promise to keep is that no single replica or gateway can forge a trader's command.
 
 Taking the leader's word breaks it, but shows the most that can be gained. On a Zen 3 without AVX-512 IFMA, `5d10494` did that.
 The venue's five replicas fell from 13.5–13.8 cores to 8.9–9.3, orders served rose from 79–88% to 99–100%, and the median

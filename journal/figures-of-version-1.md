@@ -159,7 +159,7 @@ tidewater load --duration 15s --orders-per-signature 10 --orders-per-s 200000 --
 | That thread also applies a backlog, and new proofs wait behind it in their lane | The stalls, and `lagging-relays` | [Relays and backlogs](relay.md) |
 | While a snapshot or the state's hash holds a frozen copy, writes must copy what they touch | The slowest 1% in `cascade` and `fivefold`, and peak memory | [Three kinds of snapshot](freezing-the-venue.md), [their timing](where-to-queue.md), [memory](memory.md) |
 | Five replicas each check every signature, which is the largest use of a shared machine's cores | `cascade` on a slow or busy machine | [Checking once](checking-signatures-once.md), [another library](signature-library.md) |
-| A block has a price in thread wake-ups, whatever it holds | Light load, and the collateral ledgers | [Fewer messages](replication-costs.md), [the trace of each stage](where-the-time-goes.md) |
+| A block has a price in thread wake-ups, whatever it holds | Light load, and the collateral ledgers | [Fewer messages](replication-costs.md), [the trace of each stage](stages-on-one-machine.md) |
 
 To trace a run of your own, start it with `--data DIR` and run `bench/stages.py DIR SECONDS`.
 

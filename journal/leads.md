@@ -53,9 +53,13 @@ Clients and tools:
 - `lock` and `top-up` learn from the feed how much the venue sent back, and the keeper then rests that asset for 10 minutes. A gateway can fake that.
 - The clients' marked reports only served the activation of version 4, which no leader does now.
 - `--found` may set a sound folder aside during a read error.
+- With no leader at the venue, a gateway whose clock is slow may repeat the ids of a history that has just stopped.
 
 ## Checks that are looser than the rule
 
+- The governor's test of a long search covers only a pause, and not paced background work.
+- Only the simulator's seed 39359 checks that an older base outlives a second restore.
+- Three tests of records went with the replicas' records, and have no direct successor: a disk that is full for a moment, no snapshot while stopping, and a torn write.
 - A resumed audit asks for a seizure before expiry only from accounts in breach, since `may_keep_idle_claims` rests on a flag that is not saved.
 - The checker's `seized_only_what_is_owed` allows margin in any grace.
 - The audit only bounds a restored ledger's top-ups, and waits up to 8 s when it cannot tell whether a link is awaited. From an export, it misses one overdraft of the outflow limit.

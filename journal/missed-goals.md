@@ -12,7 +12,7 @@ oldest item of each batch or block, so they add up to more than the medians of t
 | Queue | 0.04 | 0.47 | 0 | Waiting for a batch, which makes each signature [less than half as dear](signature-library.md) |
 | Checking a command | 0.19 | 0.65 | 0.05, for one alone | The rest of its batch, and two thread wake-ups |
 | Checking a proof | 0.07 | 0.09 | About that: three signatures | None |
-| Waiting for a block | 4.60 | 1.62 | 0 | The cap on the rate of blocks, [each of which has a price](small-blocks.md) |
+| Waiting for a block | 4.60 | 1.62 | 0 | The cap on the rate of blocks, [each of which has a price](stages-on-one-machine.md#what-was-changed-for-it) |
 | Replication | 1.76 | 1.75 | 0.3, for [one sync](log-storage.md) | Twenty replicas on one disk, and the third fastest of five |
 | Waiting for execution, at a follower | 0.08 | 0.67 | 0 | Its own check of the signatures |
 | Execution | 0.21 | 0.71 | 0.003, for one order | The other 80 orders of its block |
@@ -41,7 +41,7 @@ needs speculation and rollback inside a block. It was not built.
 ## Half of etcd's p99 when etcd batches
 
 That would be 4.6 ms, and `steady` has 6.1. Against plain writes, the goal is met. An order spends 2.7 ms on its signature and on waiting
-for a block, and etcd does neither. Cutting blocks with no cap was the first design, and [its wake-ups](small-blocks.md) took
+for a block, and etcd does neither. Cutting blocks with no cap [was the first design](stages-on-one-machine.md#what-was-changed-for-it), and its wake-ups took
 cores that `cascade` needs. [Checking once](checking-signatures-once.md) does not shorten the leader's path.
 
 ## 1.5 GB in a crash, and over an hour

@@ -79,7 +79,7 @@ So the observers' priority was tried three ways, in six runs of `773fcc8a`. They
 | Idle priority | 0 | **100** | 15; **62** | 95 | 0.31 |
 
 Niceness gains little. The likely reason is that Linux wakes a thread at once on a processor that runs only idle tasks, and not on one that runs a nice task. So `tidewater observer --background` takes idle priority, and timed drills use it.
-It is off by default, since on a full machine such an observer gets almost no time. This lowers no cost: it only decides who waits.
+It is off by default, since on a full machine such an observer gets almost no time. This lowers no cost: it only decides who waits. The observers then took 3.1 to 3.3 cores in the crash against 3.7, so they probably fell behind, and the drill counts no catching up after its end.
 
 | In the two quiet runs at idle priority | Mean of all locks, ms | Mean of the slowest 1%, ms |
 | --- | --- | --- |
