@@ -139,8 +139,30 @@ impl Ledger {
         self.has_block_without(block, None).await
     }
 
-    /// The same, without asking the observer that has this identity.
-    pub async fn has_block_without(&self, block: BlockInfo, observer: Option<Key>) -> Option<bool> {
+    /// Whether `block` is shown to lead to the replicas' present term, without asking the `observer` that
+    /// has this identity. Observers may have a block that all five replicas have since lost, and their
+    /// records then have a gap before that term, or end before it.
+    pub async fn surely_has_block(&self, block: BlockInfo, observer: Option<Key>) -> bool {
+        let follow = async {
+            let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
+            let (present, mut term) = (statuses.map(|it| it.executed.term).max()?, block.term);
+            let restore = self.overview().await.ok()?.value.restores.last().copied();
+            let mut reader = self.summaries(block.number, restore);
+            reader.0.choice = observer.map_or(Choice::Any, Choice::Without);
+            while term < present {
+                if let Summary::Record(it, _) = reader.next().await.ok()?
+                    && it.term != Record::SUMMARY_TERM
+                {
+                    term = it.term;
+                }
+            }
+            Some(())
+        };
+        self.has_block_without(block, observer).await == Some(true)
+            && timeout(SEARCH_PATIENCE, follow).await == Ok(Some(()))
+    }
+
+    async fn has_block_without(&self, block: BlockInfo, observer: Option<Key>) -> Option<bool> {
         let search = async {
             let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
             if statuses

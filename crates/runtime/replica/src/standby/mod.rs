@@ -288,7 +288,7 @@ async fn delete_if_contained(
     // After a restore, a survivor may still have the records of blocks that were given up.
     let term = new.mirror.last().unwrap_or_default().term;
     if let Some(block) = old.block.filter(|it| !has_skipped(it.term, term))
-        && ledger.has_block_without(block, own).await == Some(true)
+        && ledger.surely_has_block(block, own).await
     {
         folder.release(old.number).await?;
         folder.sweep().await?;
