@@ -4,6 +4,8 @@
 
 **Cause.** A standby deletes its old copy if the ledger's records have that copy's last block. Records had moved to observers, which keep a block although all five replicas have gone back to old disks.
 
-**Fix.** The records must also lead from that block to the replicas' present term, with no gap.
+**Fix.** An observer is asked only once its own records lead from that block to the replicas' present term, with no gap.
+
+**What failed on the way.** Checking that second, and at any observer. Three runs of eight then did not end, probably since the observer replaced its records between the two questions.
 
 **Still open.** An observer's word is still wrong if the replicas reuse the lost block's own term, or if it takes a snapshot at exactly the block that it had reached.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
@@ -70,6 +70,7 @@ enum Source {
 }
 
 /// Which servers a reader may use.
+#[derive(Clone)]
 enum Choice {
     Any,
     Without(Key),
@@ -136,33 +137,46 @@ impl Ledger {
     /// Whether this very block is part of the ledger, which must have gone past it or into a later term.
     /// `None` if no observer answers, or their records no longer tell.
     pub async fn has_block(&self, block: BlockInfo) -> Option<bool> {
-        self.has_block_without(block, None).await
+        self.find_block(block, Choice::Any).await
     }
 
     /// Whether `block` is shown to lead to the replicas' present term, without asking the `observer` that
-    /// has this identity. Observers may have a block that all five replicas have since lost, and their
-    /// records then have a gap before that term, or end before it.
+    /// has this identity. Observers may have a block that all five replicas have since lost. So only one
+    /// whose records already go on from there to that term, with no gap, is asked.
     pub async fn surely_has_block(&self, block: BlockInfo, observer: Option<Key>) -> bool {
-        let follow = async {
-            let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
-            let (present, mut term) = (statuses.map(|it| it.executed.term).max()?, block.term);
-            let restore = self.overview().await.ok()?.value.restores.last().copied();
-            let mut reader = self.summaries(block.number, restore);
-            reader.0.choice = observer.map_or(Choice::Any, Choice::Without);
-            while term < present {
-                if let Summary::Record(it, _) = reader.next().await.ok()?
-                    && it.term != Record::SUMMARY_TERM
-                {
-                    term = it.term;
-                }
-            }
-            Some(())
+        let ask = async |choice: Choice| {
+            self.read_to_present_term(block, choice.clone()).await.ok_or(())?;
+            self.find_block(block, choice).await.ok_or(())
         };
-        self.has_block_without(block, observer).await == Some(true)
-            && timeout(SEARCH_PATIENCE, follow).await == Ok(Some(()))
+        let others = self.observers().await.into_iter().filter(|it| it.identity != observer);
+        let mut choices = Vec::from_iter(others.map(Choice::Only));
+        if choices.is_empty() {
+            choices.push(observer.map_or(Choice::Any, Choice::Without));
+        }
+        let first = select_ok(choices.into_iter().map(|it| Box::pin(ask(it))));
+        matches!(timeout(SEARCH_PATIENCE, first).await, Ok(Ok((true, _))))
     }
 
-    async fn has_block_without(&self, block: BlockInfo, observer: Option<Key>) -> Option<bool> {
+    async fn read_to_present_term(&self, from: BlockInfo, choice: Choice) -> Option<()> {
+        let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
+        let (present, mut term) = (statuses.map(|it| it.executed.term).max()?, from.term);
+        if term >= present {
+            return Some(());
+        }
+        let restore = self.overview().await.ok()?.value.restores.last().copied();
+        let mut reader = self.summaries(from.number, restore);
+        reader.0.choice = choice;
+        while term < present {
+            if let Summary::Record(it, _) = reader.next().await.ok()?
+                && it.term != Record::SUMMARY_TERM
+            {
+                term = it.term;
+            }
+        }
+        Some(())
+    }
+
+    async fn find_block(&self, block: BlockInfo, choice: Choice) -> Option<bool> {
         let search = async {
             let statuses = self.statuses(QUIET_MIN).await.into_iter().flatten();
             if statuses
@@ -174,7 +188,7 @@ impl Ledger {
             let mut restore = None;
             loop {
                 let mut reader = self.summaries(block.number.checked_sub(1)?, restore);
-                reader.0.choice = observer.map_or(Choice::Any, Choice::Without);
+                reader.0.choice = choice.clone();
                 match reader.next().await.ok()? {
                     Summary::Restored(all) => restore = all.last().copied(),
                     // A block with nothing for a history leaves no summary.
