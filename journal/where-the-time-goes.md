@@ -92,6 +92,16 @@ It is off by default, since on a full machine such an observer gets almost no ti
 The median is unchanged, at 4.6 times the limit, and the p99 is 20 times it. The disk's stalls were absent from these two runs, and present in the first.
 The leader executed for 0.58 of the time, and waited for a processor for 0.10. Its blocks took 13 ms at p99, and waited 26 ms to start. The product used 20 processors in the crash, and the load 4.7.
 
+With `--background` built in, `b09065c9` alternated with release 0.4.0 on a quiet host. Each failed one run, and the locks' ranges overlap. The third run's shedding was not traced.
+
+| | 0.4.0 | `b09065c9` |
+| --- | --- | --- |
+| Orders served, % | 90.9; 100; 100 | 99.7; 100; 97.7 |
+| Lock p99, ms | 160; 50; 158 | 84; 127; 59 |
+| Order p99, ms | 872; 108; 152 | 623; 97; 713 |
+| Slowest seizure, ms | 959; 795; 942 | 983; 975; 975 |
+| The product's cores | 16.0; 16.6; 16.3 | 19.2; 18.2; 18.8 |
+
 ## What stands in the way
 
 1. **Processors.** About 25 of 32 threads are busy, on what are probably 16 cores. Observers repeat the signature checks and the unsaved cuts, which they need not. The collateral ledgers take 5 cores for 6,000 operations a second.
