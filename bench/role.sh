@@ -3,6 +3,7 @@
 #
 #     bench/role.sh SITE replica LEDGER SEAT FOLDER      founds FOLDER if it is new
 #     bench/role.sh SITE observer LEDGER NUMBER FOLDER
+#     bench/role.sh SITE feed-server NUMBER
 #     bench/role.sh SITE relay
 #     bench/role.sh SITE gateway NUMBER FOLDER
 #     bench/role.sh SITE senders CONDUCTOR CONNECTED NUMBER...
@@ -36,6 +37,10 @@ replica)
 observer)
     [ $# -eq 3 ] || usage
     exec "$program" observer --ledger "$1" --keys "$site/keys/$1-observer-$2" --data "$3"
+    ;;
+feed-server)
+    [ $# -eq 1 ] || usage
+    exec "$program" feed-server --keys "$site/keys/tidewater-feeds-$1"
     ;;
 relay)
     exec "$program" relay
