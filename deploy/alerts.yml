@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: "Only one relay carries proofs from {{ $labels.peer }} to {{ $labels.ledger }}"
           action: "Start another with `tidewater relay`, on another machine. If the last stops, the link goes stale."
+      - alert: TidewaterConnectionsNearLimit
+        expr: tidewater_connections / tidewater_connections_max > 0.8
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of the connections that it takes"
+          action: "Move clients and spare relays to gateways, and check its limit on open files. At the limit it refuses newcomers."
       - alert: TidewaterUnusualSeizures
         expr: max by (ledger, asset) (increase(tidewater_seized_total[10m]) / max_over_time(tidewater_locked[10m])) > 0.1
         labels: { severity: critical }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wire::stream::{Request, Response};
+use wire::stream::{LinkRelays, Request, Response};
 use wire::*;
 
 use crate::survey::{link_to, read};
@@ -56,6 +56,14 @@ impl Ledger {
         match self.ask(&Request::Cursor { source, lane }).await? {
             Response::Cursor(cursor) => Ok(cursor),
             _ => Err(Error::Protocol { expected: "a cursor" }),
+        }
+    }
+
+    /// How well each of this ledger's links is served, by its leader's word.
+    pub async fn link_relays(&self) -> Result<Vec<LinkRelays>> {
+        match self.ask(&Request::LinkRelays).await? {
+            Response::LinkRelays(links) => Ok(links),
+            _ => Err(Error::Protocol { expected: "a report of the links" }),
         }
     }
 

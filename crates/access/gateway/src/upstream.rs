@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, Evidence, Request, Response};
+use wire::stream::{Consistency, Evidence, LinkRelays, Request, Response};
 use wire::*;
 
 use crate::evidence::Prover;
@@ -48,6 +48,7 @@ pub struct Upstream {
     queries: Arc<Semaphore>,
     /// By encoded request.
     long_lists: Batched<Vec<u8>, Result<Arc<At<View>>, Refusal>>,
+    link_reports: Batched<(), Result<Vec<LinkRelays>, Refusal>>,
     pub(crate) signed_reads: SignedReads,
     copies: Serial<Vec<u8>>,
     record_connections: Turns,
@@ -87,6 +88,7 @@ impl Upstream {
             quota: Quota::new(),
             queries: Arc::new(Semaphore::new(QUERIES_MAX)),
             long_lists: Batched::new(),
+            link_reports: Batched::new(),
             signed_reads: SignedReads::new(),
             copies: Serial::new(),
             record_connections: Turns::new(RECORD_CONNECTIONS_MAX),
@@ -182,6 +184,13 @@ impl Upstream {
             Response::View { at, view } => Ok(Arc::new(At { at, value: view })),
             other => Err(refusal_in(other)),
         }
+    }
+
+    /// The leader's report for relays. Those that ask together share one question.
+    pub(crate) async fn link_relays(self: Arc<Self>) -> Result<Vec<LinkRelays>, Refusal> {
+        let leader = self.leader.clone();
+        let ask = async move { leader.link_relays().await.map_err(client::Error::into_refusal) };
+        timeout(PATIENCE, self.link_reports.get((), ask)).await.map_err(|_| self.silent())?
     }
 
     /// Sends a `request` for a read of this `consistency`, in its turn.

@@ -173,6 +173,8 @@ pub enum Request {
     /// From a listed feed server to a replica. Answered by `Events` for every block numbered above
     /// `after`. They begin with the replica's newest block if it has none such yet, or no longer all.
     Events { after: Option<u64> },
+    /// To the leader. Answered by `LinkRelays`.
+    LinkRelays,
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -282,6 +284,17 @@ pub enum Response {
     Accepted,
     Fingerprint(Fingerprint),
     Events(BlockEvents),
+    LinkRelays(Vec<LinkRelays>),
+}
+
+/// How well one link is served, as a leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkRelays {
+    pub peer: LedgerId,
+    /// The connections that have lately delivered from the peer. Anyone can inflate it.
+    pub relays: u16,
+    /// The age of the newest echo or of the oldest unacknowledged message, whichever is more.
+    pub lag: Option<Span>,
 }
 
 impl Response {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use client::{Backoff, Client, Connection, Ledger};
+use client::{Backoff, Connection, Ledger};
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt};
 use host::Random;
@@ -68,18 +68,12 @@ enum Setback {
 }
 
 impl Carrier {
-    pub fn new(
-        client: &Client,
-        route: Route,
-        passage: Passage,
-        random: Random,
-        counts: Counts,
-    ) -> client::Result<Self> {
-        let source = client.ledger(route.source)?.separate();
-        let destination = client.ledger(route.destination)?.separate();
+    pub fn new(ends: [&Ledger; 2], route: Route, passage: Passage, counts: Counts) -> Self {
+        let [source, destination] = ends.map(Ledger::separate);
+        let random = source.host().random.clone();
         let (duplicates, backoff) = Default::default();
         let answer_time = ANSWER_TIME_MIN;
-        Ok(Self {
+        Self {
             route,
             source,
             destination,
@@ -90,7 +84,7 @@ impl Carrier {
             backoff,
             answer_time,
             stalls: None,
-        })
+        }
     }
 
     pub async fn run(mut self) {

@@ -2,10 +2,13 @@
 //!
 //! A relay holds no keys and no state, and knows nothing of what messages mean. It needs only the
 //! public deployment file, and any number may run at once. Each lane has its own connections to
-//! both ledgers, so a seizure never waits behind a queue of releases.
+//! both ledgers, so a seizure never waits behind a queue of releases. With many links, it carries
+//! those that need it.
 
 mod carrier;
+mod choice;
 mod freeze;
+mod link;
 mod merge;
 mod metrics;
 mod once;
@@ -15,16 +18,23 @@ mod spare;
 mod window;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use client::{Client, Endpoint};
 use futures::stream::BoxStream;
 use host::Host;
-use tokio::task::JoinSet;
-use wire::{Deployment, LedgerId, Proof};
+use tokio::time::{sleep, timeout};
+use wire::{Deployment, LedgerId, Proof, Refusal};
+
+use crate::choice::Choice;
+use crate::link::Link;
 
 pub use client::Route;
 pub use metrics::Metrics;
 pub use once::{Carried, Trip, once};
+
+/// How many times a relay asks for the venue's report in the time that a link takes to go stale.
+const REPORTS_BEFORE_STALE: u32 = 10;
 
 /// The proofs of one route, in order.
 pub type ProofStream = BoxStream<'static, Proof>;
@@ -64,16 +74,35 @@ impl Config {
 pub async fn run(host: Host, config: Config) -> client::Result<()> {
     let options = client::Options { gateway: config.gateway.clone(), ..Default::default() };
     let client = Client::with_options(host.clone(), config.deployment.clone(), options);
-    let mut carriers = JoinSet::new();
     let precedence = precedence::Precedence::new(&config.deployment.protocol);
     let onward = config.passage.clone();
     let passage: Passage =
         Arc::new(move |route, proofs| onward(route, precedence.over(route, proofs)));
-    for route in config.routes() {
-        let (random, counts) = (host.random.clone(), config.metrics.of(&client, route)?);
-        let carrier = carrier::Carrier::new(&client, route, passage.clone(), random, counts)?;
-        carriers.spawn(carrier.run());
+    let mut links = vec![];
+    for ledger in &config.ledgers {
+        links.push(Link::new(&client, *ledger, &passage, &config.metrics)?);
     }
-    carriers.join_all().await;
-    Ok(())
+    let protocol = &config.deployment.protocol;
+    let mut choice = Choice::new(&config.ledgers, protocol, host.random.clone());
+    let gap = Duration::from(protocol.stale_after) / REPORTS_BEFORE_STALE;
+    loop {
+        links.iter_mut().for_each(|link| link.set_carried(choice.carries(link.ledger)));
+        if links.len() <= choice::LINKS_MIN {
+            std::future::pending::<()>().await;
+        }
+        sleep(gap / 2 + gap * host.random.range(0..100) as u32 / 100).await;
+        let report = timeout(gap * REPORTS_BEFORE_STALE, client.venue().link_relays()).await;
+        for link in &mut links {
+            if link.has_brought_news() {
+                choice.note_news(link.ledger);
+            }
+        }
+        match report {
+            Ok(Ok(report)) => choice.revise(&report),
+            // The previous release does not know the call.
+            Ok(Err(client::Error::Refused(Refusal::Malformed { .. }))) => choice.carry_all(),
+            Ok(Err(error)) => tracing::warn!(code = error.code(), "{error}"),
+            Err(_) => client.venue().connection().await.close(),
+        }
+    }
 }

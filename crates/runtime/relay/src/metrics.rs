@@ -25,6 +25,7 @@ pub struct Metrics {
 }
 
 /// One lane's part of them.
+#[derive(Clone)]
 pub(crate) struct Counts {
     first: Counter,
     duplicates: Counter,
@@ -88,6 +89,11 @@ impl Counts {
 
     pub fn delivered(&self, Delivered { is_news, .. }: Delivered) {
         (if is_news { &self.first } else { &self.duplicates }).inc();
+    }
+
+    /// How many proofs this relay has brought first.
+    pub fn news(&self) -> u64 {
+        self.first.get()
     }
 
     pub fn refused(&self, refusal: &Refusal) {

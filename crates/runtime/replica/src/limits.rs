@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub use feeds::limits::*;
 
-/// Open client connections. At the limit, the longest silent one makes way for a new one.
+/// Open client connections. At the limit, one that is not at work makes way for a new one.
 pub const CONNECTIONS_MAX: usize = 4_096;
 /// Open files that clients can never take: the log's segments, snapshots, records, peers and monitors.
 pub const FILES_RESERVED: u64 = 768;

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt};
 use host::frame::{FrameReader, FrameWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use wire::stream::{Call, Request, Response, Resume};
+use wire::stream::{Call, LinkRelays, Request, Response, Resume};
 use wire::{
     Encoding, LastAnswer, Refusal, ReplicaEvidence, SignedAnswer, SignedOutcome, SignedRevocations,
     Topic, View, decode,
@@ -39,6 +39,7 @@ enum Answered {
     Evidence(u64, Result<Bytes, Refusal>),
     Read(u64, Result<Box<SignedAnswer>, Refusal>),
     Replicas(u64, Result<ReplicaEvidence, Refusal>),
+    Links(u64, Result<Vec<LinkRelays>, Refusal>),
     Relay(Box<Result<Response, Refusal>>),
 }
 
@@ -256,6 +257,11 @@ impl Session {
                 let answer = upstream.evidence(asked, self.permit.caller.clone());
                 self.calls.push(answer.map(move |it| Answered::Evidence(id, it)).boxed());
             }
+            Request::LinkRelays => {
+                self.queries += 1;
+                self.calls
+                    .push(upstream.link_relays().map(move |it| Answered::Links(id, it)).boxed());
+            }
             Request::Cursor { source, lane } => {
                 self.relay_calls.push(id, bytes, RelayCall::Cursor { source, lane })
             }
@@ -365,6 +371,10 @@ impl Session {
                         }),
                         Err(refusal) => self.refuse(id, refusal),
                     }
+                }
+                Answered::Links(id, answer) => {
+                    self.queries -= 1;
+                    self.answer_or_refuse(id, answer.map(Response::LinkRelays));
                 }
                 Answered::Replicas(id, answer) => {
                     self.queries -= 1;

@@ -49,6 +49,10 @@ impl Caller {
         let connection = CONNECTIONS.fetch_add(1, Relaxed);
         Self { source: source_of(address), connection, cut_off: Arc::new(cut_off) }
     }
+
+    pub fn source(&self) -> Source {
+        self.source
+    }
 }
 
 pub struct Turns(Arc<Mutex<Pool>>);

@@ -4,6 +4,7 @@ mod counting;
 mod ledgers;
 mod lossy;
 mod narrow;
+mod sharing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};

@@ -65,6 +65,8 @@ pub struct Metrics {
     pub records: Records,
     pub old_record_bytes: Gauge,
     pub connections: Gauge,
+    pub connections_max: Gauge,
+    pub connections_refused: Counter,
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
     pub missing_keys: Gauge,
@@ -162,6 +164,12 @@ impl Metrics {
                 "Records from before its upgrade from 0.4.0, which two observers have yet to copy",
             ),
             connections: metric(add, "connections", "Open client connections"),
+            connections_max: metric(add, "connections_max", "The most that may be open"),
+            connections_refused: metric(
+                add,
+                "connections_refused",
+                "Connections refused for want of room",
+            ),
             feeds: metric(add, "feeds", "Open feeds"),
             waiting_bytes: metric(
                 add,

@@ -22,15 +22,16 @@ impl Relays {
         self.0.lock().extract_if(its, |_, _| true).for_each(drop);
     }
 
-    /// How many have delivered lately, on the lane from `source` that has the fewest.
-    pub fn count(&self, source: LedgerId, now: u64) -> usize {
-        let mut lanes = vec![0; lanes_from(source)];
-        for (&(_, from, lane), &at) in self.0.lock().iter() {
-            if let Some(count) = lanes.get_mut(usize::from(lane)).filter(|_| from == source) {
-                *count += usize::from(now.saturating_sub(at) <= LATELY.0);
+    /// For each source, how many have delivered lately on its lane that has the fewest.
+    pub fn counts(&self, now: u64) -> BTreeMap<LedgerId, u16> {
+        let mut sources = BTreeMap::new();
+        for (&(_, source, lane), &at) in self.0.lock().iter() {
+            let lanes = sources.entry(source).or_insert_with(|| vec![0_u16; lanes_from(source)]);
+            if let Some(count) = lanes.get_mut(usize::from(lane)) {
+                *count = count.saturating_add((now.saturating_sub(at) <= LATELY.0).into());
             }
         }
-        lanes.into_iter().min().unwrap_or(0)
+        sources.into_iter().filter_map(|(it, lanes)| Some((it, lanes.into_iter().min()?))).collect()
     }
 }
 
@@ -44,9 +45,9 @@ mod tests {
         for (connection, lane) in [(1, 0), (2, 1), (3, 0), (3, 1), (4, 0)] {
             relays.heard(connection, venue, lane, 0);
         }
-        assert_eq!((relays.count(venue, LATELY.0), relays.count(LedgerId(1), 0)), (2, 0));
-        assert_eq!(relays.count(venue, LATELY.0 + 1), 0);
+        assert_eq!(relays.counts(LATELY.0), [(venue, 2)].into());
+        assert_eq!(relays.counts(LATELY.0 + 1)[&venue], 0);
         relays.forget(3);
-        assert_eq!(relays.count(venue, 0), 1);
+        assert_eq!(relays.counts(0)[&venue], 1);
     }
 }

@@ -152,11 +152,11 @@ pub fn read(node: &Node, state: Option<VenueState>) -> Registry {
             "link_relays",
             "On the leader, the relays that delivered in the last 10 s",
         );
-        let ledgers = node.deployment().ledgers;
+        let (ledgers, counts) = (node.deployment().ledgers, node.metrics.relays.counts(node.now()));
         for peer in links.iter().filter(|link| !link.retired).map(|link| link.peer) {
             let name = ledgers[peer.index()].name.clone();
-            let count = node.metrics.relays.count(peer, node.now());
-            relays.get_or_create(&[("peer", name)]).set(count as f64);
+            let count = counts.get(&peer).copied().unwrap_or(0);
+            relays.get_or_create(&[("peer", name)]).set(count.into());
         }
     }
     if let Some(VenueState { risk, listings, unreturned }) = state {

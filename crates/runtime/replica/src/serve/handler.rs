@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use host::Host;
 use host::frame::FrameReader;
@@ -73,8 +72,7 @@ async fn read(
         connection.outbox.room().await;
         connection.junk.restored().await;
         let began = host.clock.boot_micros();
-        connection.heard_at.store(began, Relaxed);
-        match decode(&connection, &frame) {
+        match decode(&connection, &frame).inspect(|(_, it)| connection.note_call(it, began)) {
             Some((reply, hello @ Request::Hello { .. })) => reply.answer(greet(&handler, &hello)),
             Some((reply, request)) => handler.handle(reply, request, frame.len()).await,
             None => connection.charge_waste(host.clock.boot_micros() - began),

@@ -1,4 +1,4 @@
-//! Takes connections, and keeps their number bounded without ever locking a newcomer out.
+//! Takes connections, and keeps their number bounded.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use admission::share::Share;
-use admission::turns::Caller;
+use admission::turns::{Caller, Source, source_of};
 use host::frame::FrameReader;
 use host::tls::Identity;
 use host::{Host, Listener, Stream, Throttle};
@@ -23,6 +23,8 @@ use crate::metrics::Metrics;
 
 /// The rest after a failure to accept, as when file descriptors have run out.
 const ACCEPT_REST: Duration = Duration::from_millis(10);
+/// A connection is at work for this many microseconds after a call, and while it has a subscription.
+const WORK_MICROS: u64 = 10_000_000;
 /// Evicted connections that still hold their sockets. Accepting waits for them beyond this.
 const CLOSING_MAX: usize = 32;
 
@@ -104,6 +106,7 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
     session: impl Fn(Accepted) -> F,
 ) {
     let listening = Arc::new(listening);
+    listening.metrics.connections_max.set(listening.connections_max as i64);
     let unsent = Share::new(UNSENT_BYTES_MAX, UNSENT_BYTES_ASSURED);
     let feeds = Share::new(FEEDS_MAX, FEEDS_ASSURED);
     let streams = Share::new(STREAMS_MAX, STREAMS_ASSURED);
@@ -116,8 +119,10 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
             }
             accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
                 Ok((stream, from)) => {
-                    if open.len() >= listening.connections_max {
-                        evict(&mut open);
+                    let now = listening.host.clock.boot_micros();
+                    if open.len() >= listening.connections_max && !evict(&mut open, source_of(&from), now) {
+                        listening.metrics.connections_refused.inc();
+                        continue;
                     }
                     id += 1;
                     let connection = Arc::new_cyclic(|own| Connection {
@@ -127,7 +132,7 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
                         outbox: Outbox::new(unsent.sibling()),
                         feeds: feeds.sibling(),
                         streams: streams.sibling(),
-                        heard_at: listening.host.clock.boot_micros().into(),
+                        heard_at: 0.into(),
                         is_redirected: false.into(),
                         junk: junk.sibling(),
                         metrics: listening.metrics.clone(),
@@ -141,7 +146,7 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    evict(&mut open);
+                    evict(&mut open, None, listening.host.clock.boot_micros());
                     tokio::time::sleep(ACCEPT_REST).await;
                 }
             }
@@ -154,13 +159,22 @@ fn caller(address: &str, connection: Weak<Connection>) -> Caller {
     Caller::new(address, move || connection.upgrade().iter().for_each(|it| it.outbox.cut_off()))
 }
 
-/// Ends the connection that has been silent longest, sparing servers and then subscribers while there
-/// are others.
-fn evict(open: &mut BTreeMap<u64, Arc<Connection>>) {
-    let idlest = open.values().min_by_key(|it| {
-        (it.identity.get().is_some(), it.has_subscriptions(), it.heard_at.load(Relaxed))
+/// Ends a connection for a newcomer, if one is not at work, or another address has more than its share.
+/// Otherwise each that was ended would dial again and end another. Listed servers are spared.
+fn evict(open: &mut BTreeMap<u64, Arc<Connection>>, newcomer: Source, now: u64) -> bool {
+    let clients = || open.values().filter(|it| it.identity.get().is_none());
+    let by_silence = |it: &&Arc<Connection>| (it.has_subscriptions(), it.heard_at.load(Relaxed));
+    let idle = clients().min_by_key(by_silence).filter(|it| {
+        let (has_subscriptions, heard_at) = by_silence(it);
+        !has_subscriptions && (heard_at == 0 || now.saturating_sub(heard_at) > WORK_MICROS)
     });
-    if let Some(connection) = idlest.map(|it| it.id).and_then(|id| open.remove(&id)) {
-        connection.outbox.cut_off();
-    }
+    let leaving = idle.or_else(|| {
+        let mut counts = BTreeMap::from([(newcomer, 1)]);
+        clients().for_each(|it| *counts.entry(it.caller.source()).or_default() += 1);
+        let (largest, count) = counts.iter().max_by_key(|(_, count)| **count)?;
+        let its = clients().filter(|it| it.caller.source() == *largest);
+        its.min_by_key(by_silence).filter(|_| *count > counts[&newcomer])
+    });
+    let leaving = leaving.map(|it| it.id).and_then(|id| open.remove(&id));
+    leaving.inspect(|it| it.outbox.cut_off()).is_some()
 }

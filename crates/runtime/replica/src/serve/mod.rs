@@ -7,6 +7,7 @@ mod exports;
 pub mod feeds;
 mod forwarding;
 mod handler;
+mod link_relays;
 mod listener;
 mod log;
 mod past;
@@ -51,6 +52,7 @@ pub struct Services {
     /// A permit for each snapshot that may be on its way to a standby.
     pub seeds: admission::turns::Turns,
     pub notices: Noticeboard,
+    pub relay_reports: link_relays::RelayReports,
 }
 
 impl Services {

@@ -105,6 +105,22 @@ async fn a_crowd_of_clients_evicts_no_server() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_full_replica_refuses_a_newcomer_until_a_connection_is_no_longer_at_work() {
+    let options = Options { connections_max: 16, ..Options::default() };
+    let mut group = Group::start(&World::new(1), HOME, options).await;
+    group.observers.iter_mut().for_each(crate::group::Observer::kill);
+    let open = async || group.client.connect_to(0).await;
+    let mut working = vec![];
+    while let Ok(connection) = open().await {
+        assert!(connection.call(&Request::Servers).await.is_some() && working.len() < 16);
+        working.push(connection);
+    }
+    assert!(working.len() > 8 && working.iter().all(|it| !it.is_closed()));
+    pass(11_000).await;
+    assert!(open().await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_send_the_same_fingerprints_from_before_the_call_and_after() {
     let group = Group::home().await;
     pass(4_000).await;

@@ -1,0 +1,156 @@
+//! Chooses which links a relay carries, so that the venue's work grows with relays plus links, and not
+//! with their product.
+//!
+//! A relay takes up a link that is late or has few relays, and leaves one that does well without it.
+//! Anyone can inflate the count of relays, but only a relay that does the work can keep a link on time.
+//! Nobody can help a link whose ledger is down, so a relay tries only a few at once, and more as it succeeds.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use host::Random;
+use tokio::time::Instant;
+use wire::stream::LinkRelays;
+use wire::{LedgerId, Protocol};
+
+/// A relay never carries fewer links than this, and may always try this many more.
+pub(crate) const LINKS_MIN: usize = 3;
+/// A link with fewer relays gets more, and one with more than the most loses some.
+const RELAYS_MIN: u16 = 3;
+const RELAYS_MAX: u16 = 4;
+
+pub(crate) struct Choice {
+    links: BTreeMap<LedgerId, Link>,
+    random: Random,
+    /// A link is late once its lag is past this, which leaves time to take it up before it is stale.
+    lag_max: Duration,
+    /// How long a proof that was news shows that this relay is of use, and how long a trial lasts.
+    lately: Duration,
+    retried_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// Since when it is carried.
+    since: Option<Instant>,
+    /// When this relay last brought a proof first.
+    news_at: Option<Instant>,
+    /// When it was last left as beyond help, unless it has been on time since.
+    given_up_at: Option<Instant>,
+    is_late: bool,
+    relays: u16,
+}
+
+impl Choice {
+    pub fn new(ledgers: &[LedgerId], protocol: &Protocol, random: Random) -> Self {
+        let stale_after = Duration::from(protocol.stale_after);
+        let links = ledgers.iter().map(|ledger| (*ledger, Link::default())).collect();
+        let (lag_max, lately) = (stale_after * 3 / 8, 2 * stale_after);
+        let mut choice = Self { links, random, lag_max, lately, retried_at: None };
+        let first = choice.shuffled(|_| true).into_iter().take(LINKS_MIN);
+        first.for_each(|ledger| choice.link(ledger).since = Some(Instant::now()));
+        choice
+    }
+
+    pub fn carries(&self, ledger: LedgerId) -> bool {
+        self.links[&ledger].since.is_some()
+    }
+
+    pub fn note_news(&mut self, ledger: LedgerId) {
+        self.link(ledger).news_at = Some(Instant::now());
+    }
+
+    /// For a venue that cannot say which links need a relay.
+    pub fn carry_all(&mut self) {
+        self.links.values_mut().for_each(|link| _ = link.since.get_or_insert_with(Instant::now));
+    }
+
+    /// Takes in the venue's report, in which a link that it has yet to add is missing.
+    pub fn revise(&mut self, report: &[LinkRelays]) {
+        let report = BTreeMap::from_iter(report.iter().map(|it| (it.peer, it)));
+        for (ledger, link) in &mut self.links {
+            let reported = report.get(ledger);
+            let lag = reported.and_then(|it| it.lag).map(Duration::from);
+            link.is_late = lag.is_none_or(|lag| lag > self.lag_max);
+            link.relays = reported.map_or(0, |it| it.relays);
+            link.given_up_at = link.given_up_at.filter(|_| link.is_late);
+        }
+        self.leave_needless();
+        self.take_up_needy();
+    }
+
+    fn leave_needless(&mut self) {
+        let spare = self.count(|it| it.since.is_some()).saturating_sub(LINKS_MIN);
+        let is_needless = |it: &Link| {
+            // Each of the others decides alone, so about half of the excess leaves at a time.
+            let excess = u64::from(it.relays.saturating_sub(RELAYS_MAX));
+            let is_drawn = || excess > 0 && self.random.range(0..2 * u64::from(it.relays)) < excess;
+            it.since.is_some() && !it.is_late && !self.is_useful(it) && is_drawn()
+        };
+        for ledger in self.shuffled(is_needless).into_iter().take(spare) {
+            self.link(ledger).since = None;
+        }
+    }
+
+    fn take_up_needy(&mut self) {
+        let now = Instant::now();
+        let useful = self.count(|it| self.is_useful(it));
+        let room = LINKS_MIN + useful;
+        let is_fruitless = |it: &Link| it.since.is_some() && it.is_needy() && !self.is_useful(it);
+        let trials = self.count(|it| is_fruitless(it) && self.is_recent(it.since));
+        let mut failed = self.shuffled(|it| is_fruitless(it) && !self.is_recent(it.since));
+        failed.retain(|ledger| self.links[ledger].is_late);
+        failed.sort_by_key(|ledger| std::cmp::Reverse(self.links[ledger].since));
+        for ledger in failed.split_off(room.min(failed.len())) {
+            let link = self.link(ledger);
+            (link.since, link.given_up_at) = (None, Some(now));
+        }
+        // Its share of the links shows about how many relays there are, of which one should join at a time.
+        let is_drawn = || self.random.range(0..self.links.len() as u64) <= useful as u64;
+        let mut needy =
+            self.shuffled(|it| it.since.is_none() && it.is_needy() && (it.is_late || is_drawn()));
+        needy.sort_by_key(|ledger| (self.links[ledger].given_up_at, !self.links[ledger].is_late));
+        for (trials, ledger) in (trials..room).zip(needy) {
+            // Links that were beyond help take turns slowly, which leaves room for one that has just become late.
+            if self.links[&ledger].given_up_at.is_some() && trials + failed.len() >= room {
+                if self.is_recent(self.retried_at) {
+                    break;
+                }
+                self.retried_at = Some(now);
+            }
+            self.link(ledger).since = Some(now);
+        }
+    }
+
+    fn is_useful(&self, link: &Link) -> bool {
+        link.since.is_some() && self.is_recent(link.news_at)
+    }
+
+    fn is_recent(&self, time: Option<Instant>) -> bool {
+        time.is_some_and(|time| time.elapsed() < self.lately)
+    }
+
+    fn count(&self, is_counted: impl Fn(&Link) -> bool) -> usize {
+        self.links.values().filter(|link| is_counted(link)).count()
+    }
+
+    fn shuffled(&self, is_wanted: impl Fn(&Link) -> bool) -> Vec<LedgerId> {
+        let wanted = self.links.iter().filter(|(_, link)| is_wanted(link));
+        let mut ledgers = Vec::from_iter(wanted.map(|(ledger, _)| *ledger));
+        ledgers.sort_by_cached_key(|_| self.random.u64());
+        ledgers
+    }
+
+    fn link(&mut self, ledger: LedgerId) -> &mut Link {
+        self.links.get_mut(&ledger).expect("only its own links are named")
+    }
+}
+
+impl Link {
+    fn is_needy(&self) -> bool {
+        self.is_late || self.relays < RELAYS_MIN
+    }
+}
+
+#[cfg(test)]
+mod tests;
