@@ -94,8 +94,7 @@ impl Choice {
 
     fn take_up_needy(&mut self) {
         let now = Instant::now();
-        let useful = self.count(|it| self.is_useful(it));
-        let room = LINKS_MIN + useful;
+        let room = LINKS_MIN + self.count(|it| self.is_useful(it));
         let is_fruitless = |it: &Link| it.since.is_some() && it.is_needy() && !self.is_useful(it);
         let trials = self.count(|it| is_fruitless(it) && self.is_recent(it.since));
         let mut failed = self.shuffled(|it| is_fruitless(it) && !self.is_recent(it.since));
@@ -105,8 +104,9 @@ impl Choice {
             let link = self.link(ledger);
             (link.since, link.given_up_at) = (None, Some(now));
         }
-        // Its share of the links shows about how many relays there are, of which one should join at a time.
-        let is_drawn = || self.random.range(0..self.links.len() as u64) <= useful as u64;
+        // Its share of the links shows about how many relays there are, of which a few should join at a time.
+        let carried = self.count(|it| it.since.is_some()) as u64;
+        let is_drawn = || self.random.range(0..self.links.len() as u64) < carried;
         let mut needy =
             self.shuffled(|it| it.since.is_none() && it.is_needy() && (it.is_late || is_drawn()));
         needy.sort_by_key(|ledger| (self.links[ledger].given_up_at, !self.links[ledger].is_late));

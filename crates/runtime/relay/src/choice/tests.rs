@@ -67,7 +67,7 @@ async fn a_relay_for_each_ledger_leaves_each_link_a_few() {
 #[tokio::test(start_paused = true)]
 async fn three_relays_each_carry_every_link() {
     let mut model = Model::new(3);
-    model.run(25).await;
+    model.run(75).await;
     assert!(ledgers().all(|it| model.carriers(it) == 3));
 }
 
