@@ -4,10 +4,7 @@
 use std::sync::Arc;
 
 use link::Link;
-use wire::{
-    AddedLedger, COLLATERAL_LEDGERS_MAX, Change, Event, FreezeCause, KeySet, LedgerId, LedgerInfo,
-    Refusal,
-};
+use wire::{AddedLedger, Change, Event, FreezeCause, KeySet, LedgerId, LedgerInfo, Refusal};
 
 use crate::{Context, Ledger, Rules};
 
@@ -31,7 +28,7 @@ impl<R: Rules> Ledger<R> {
         if peer.index() != next {
             return Err(Refusal::ProposalOutdated);
         }
-        Refusal::unless_within("collateral ledgers", next, COLLATERAL_LEDGERS_MAX)?;
+        Refusal::unless_within("collateral ledgers", next, self.version.collateral_ledgers_max())?;
         let venue_keys = match self.closed {
             // They sign nothing on this link, and its repair replaces them.
             true => self.latest_keys_of(|_| true).expect("every ledger has a link"),

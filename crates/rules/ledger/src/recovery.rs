@@ -2,8 +2,8 @@
 
 use link::Link;
 use wire::{
-    COLLATERAL_LEDGERS_MAX, Change, Command, Event, FreezeCause, LedgerId, Message, Payload,
-    Refusal, Repair, Restore, Setting, Stamp, Version,
+    Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
+    Setting, Stamp, Version,
 };
 
 use crate::ledger::Ledger;
@@ -111,7 +111,7 @@ impl<R: Rules> Ledger<R> {
         Refusal::unless_within(
             "collateral ledgers",
             usize::from(count - 1),
-            COLLATERAL_LEDGERS_MAX,
+            self.version.collateral_ledgers_max(),
         )?;
         Ok((known..count).map(LedgerId).collect())
     }

@@ -6,7 +6,15 @@ use crate::derives::*;
 use crate::*;
 
 /// The most collateral ledgers in a deployment.
-pub const COLLATERAL_LEDGERS_MAX: usize = 64;
+pub const COLLATERAL_LEDGERS_MAX: usize = 255;
+
+impl Version {
+    /// The most collateral ledgers under these rules.
+    pub fn collateral_ledgers_max(self) -> usize {
+        if self >= Version::V6 { COLLATERAL_LEDGERS_MAX } else { 64 }
+    }
+}
+
 /// The furthest ahead that a lien may expire.
 pub const LIEN_LIFE_MAX: Span = Span::hours(30 * 24);
 
@@ -261,6 +269,8 @@ impl Deployment {
             self.ledgers.len() - 1,
             COLLATERAL_LEDGERS_MAX,
         )?;
+        let founders_max = self.founding_version.unwrap_or(Version::V2).collateral_ledgers_max();
+        Refusal::unless_within("founding collateral ledgers", self.founders() - 1, founders_max)?;
         Refusal::unless(
             self.founding_version.is_none_or(|it| it >= Version::V6),
             "founding_version must be at least 6, and is left out for a deployment that had none",

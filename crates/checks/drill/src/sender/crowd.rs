@@ -9,7 +9,7 @@ use wire::{
 };
 
 use super::orders::Orders;
-use super::own_lien::Now;
+use super::own_lien::{Links, Now};
 use super::pace::Popularity;
 use super::spread::Spread;
 use super::trader::{Funds, Quotes, Standing, Trader};
@@ -31,7 +31,7 @@ pub struct Crowd {
     pub now: Duration,
     /// These two are as in [`Now`].
     pub cut: Duration,
-    pub fresh_links: u128,
+    pub fresh_links: Links,
     pub tally: Tally,
 }
 
@@ -47,7 +47,7 @@ impl Crowd {
             random,
             now: Duration::ZERO,
             cut: Duration::ZERO,
-            fresh_links: 0,
+            fresh_links: Links::default(),
             tally: Tally::default(),
         }
     }
@@ -57,9 +57,9 @@ impl Crowd {
     }
 
     fn set_fresh(&mut self, ledger: LedgerId, fresh: bool) {
-        let before = self.fresh_links;
-        self.fresh_links = before & !(1 << ledger.0) | u128::from(fresh) << ledger.0;
-        if self.fresh_links > before {
+        let was_fresh = self.fresh_links.has(ledger);
+        self.fresh_links.set(ledger, fresh);
+        if fresh && !was_fresh {
             let now = self.moment();
             let own_liens = self.traders.iter_mut().flat_map(|it| &mut it.own_liens);
             own_liens.for_each(|own_lien| own_lien.end_usable(now, &mut self.tally));

@@ -17,8 +17,22 @@ pub struct Now {
     pub time: Duration,
     /// When the block that the sender is hearing of was cut.
     pub cut: Duration,
-    /// One bit for each ledger whose link is fresh at the venue.
-    pub fresh_links: u128,
+    /// The ledgers whose links are fresh at the venue.
+    pub fresh_links: Links,
+}
+
+/// One bit for each ledger.
+#[derive(Clone, Copy, Default)]
+pub struct Links([u64; wire::COLLATERAL_LEDGERS_MAX / 64 + 1]);
+
+impl Links {
+    pub fn has(&self, ledger: wire::LedgerId) -> bool {
+        self.0[ledger.index() / 64] >> (ledger.0 % 64) & 1 == 1
+    }
+
+    pub fn set(&mut self, ledger: wire::LedgerId, is_in: bool) {
+        self.0[ledger.index() / 64] ^= u64::from(self.has(ledger) != is_in) << (ledger.0 % 64);
+    }
 }
 
 impl Now {
@@ -146,7 +160,7 @@ impl OwnLien {
 
     /// Ends the waits for what is claimed, if the claim backs new risk.
     pub fn end_usable(&mut self, now: Now, tally: &mut Tally) {
-        if self.backs && now.fresh_links >> self.id.ledger.0 & 1 == 1 {
+        if self.backs && now.fresh_links.has(self.id.ledger) {
             self.unusable.drain(..).for_each(|trace| tally.credited(trace, now.time));
             self.early.iter_mut().for_each(|it| _ = it.usable.get_or_insert(now.time));
         }
@@ -241,7 +255,7 @@ mod tests {
     }
 
     const fn at(micros: u64) -> Now {
-        Now { time: us(micros), cut: us(micros), fresh_links: u128::MAX }
+        Now { time: us(micros), cut: us(micros), fresh_links: Links([u64::MAX; _]) }
     }
 
     fn due(micros: u64) -> AtHome {
@@ -287,7 +301,7 @@ mod tests {
 
     #[test]
     fn a_lock_behind_a_stale_link_ends_when_the_link_is_fresh() {
-        let stale = |micros| Now { fresh_links: 0, ..at(micros) };
+        let stale = |micros| Now { fresh_links: Links::default(), ..at(micros) };
         let (mut own_lien, tally) = (OwnLien::new(ID, ASSET), &mut Tally::default());
         own_lien.await_credit(lien(100, 0), Amount(100), due(0), stale(1), tally);
         own_lien.claimed(&claim(100), Amount(100), stale(10), tally);

@@ -10,6 +10,8 @@
 
 use std::ops::Deref;
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
     ASSETS_MAX, Amount, AssetId, LedgerId, MICRO, MarketId, Priced, Rate, Refusal, Span, Usd,
@@ -53,10 +55,10 @@ pub(crate) struct Survey {
 }
 
 /// The claims that a survey is about.
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Aim {
-    /// A bit for each stale link that has claims, or has had since it went stale.
-    ledgers: u64,
+    /// Each stale link that has claims, or has had since it went stale.
+    ledgers: BTreeSet<LedgerId>,
     /// The same for any price in doubt.
     prices: bool,
 }
@@ -136,7 +138,7 @@ impl Survey {
     }
 
     pub fn restart(&mut self) {
-        *self = Self { aim: self.aim, ..Self::default() };
+        *self = Self { aim: std::mem::take(&mut self.aim), ..Self::default() };
     }
 
     /// Allows for debts having grown by up to `most`.
@@ -320,13 +322,14 @@ impl Custody<'_> {
 
     fn aim_survey(&mut self) {
         // An aim outlasts the last claim, or a sole holder could restart the survey with every lock.
-        let (mut aim, old) = (Aim::default(), self.treasury.fund.survey.aim);
+        let (mut aim, old) = (Aim::default(), &self.treasury.fund.survey.aim);
         for (asset, totals) in self.treasury.listed(self.shared) {
-            let (bound, place) =
-                (self.shared.links.bound(asset.terms.ledger), asset.terms.ledger.index() - 1);
+            let bound = self.shared.links.bound(asset.terms.ledger);
             let has_claims = totals.claimed > Amount::ZERO;
-            let had_claims = old.ledgers >> place & 1 == 1 && !bound.is_retired();
-            aim.ledgers |= u64::from(!bound.fresh && (has_claims || had_claims)) << place;
+            let had_claims = old.ledgers.contains(&asset.terms.ledger) && !bound.is_retired();
+            if !bound.fresh && (has_claims || had_claims) {
+                aim.ledgers.insert(asset.terms.ledger);
+            }
             aim.prices |= asset.pricing.low() < asset.pricing.price
                 && (has_claims || self.traders.claims.rare.before_falls.any_in(asset.terms.id));
         }

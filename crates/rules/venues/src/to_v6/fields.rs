@@ -10,6 +10,7 @@ use std::io;
 
 use borsh::BorshSerialize;
 use venue_v5::Venue;
+use venue_v5::loss::fund::{Fund, Survey};
 use venue_v5::loss::proceeds::Proceeds;
 use venue_v5::parts::{Queues, Shared, Traders, Treasury};
 use venue_v5::state::account::Account;
@@ -17,7 +18,7 @@ use venue_v5::state::book::Book;
 use venue_v5::state::books::Books;
 use venue_v5::state::claim_rows::Rare;
 use venue_v5::state::claims::{Claimed, Place};
-use wire::Version;
+use wire::{LedgerId, Version};
 
 /// The encodings of some fields, one after another, which is how Borsh encodes a struct.
 pub(super) struct Fields(Vec<u8>);
@@ -107,10 +108,18 @@ fn book(old: &Book) -> Fields {
     ]
 }
 
+fn fund(Fund { booked, total_cap, survey, reckoning, unlisted }: &Fund) -> Fields {
+    let Survey { aim, next, this_round, last_round } = survey;
+    // Version 5 has a bit for each collateral ledger.
+    let stale =
+        Vec::from_iter((1..=64).filter(|id| aim.ledgers >> (id - 1) & 1 == 1).map(LedgerId));
+    fields![booked, total_cap, stale, aim.prices, next, this_round, last_round, reckoning, unlisted]
+}
+
 fn treasury(old: &Treasury) -> Fields {
     fields![
         old.assets,
-        old.fund,
+        fund(&old.fund),
         old.write_downs,
         corrections(),
         old.settlement,
