@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use wire::stream::LinkRelays;
 use wire::{LedgerId, Protocol};
 
-/// A relay never carries fewer links than this, and may always try this many more.
-pub(crate) const LINKS_MIN: usize = 3;
+/// How many links a relay may try at once, however few it is of use on.
+const TRIALS_MIN: usize = 3;
 /// A link with fewer relays gets more, and one with more than the most loses some.
 const RELAYS_MIN: u16 = 3;
 const RELAYS_MAX: u16 = 4;
@@ -24,7 +24,7 @@ pub(crate) struct Choice {
     random: Random,
     /// A link is late once its lag is past this, which leaves time to take it up before it is stale.
     lag_max: Duration,
-    /// How long a proof that was news shows that this relay is of use, and how long a trial lasts.
+    /// How long news shows this relay to be of use, and how long a trial lasts.
     lately: Duration,
     retried_at: Option<Instant>,
 }
@@ -33,7 +33,7 @@ pub(crate) struct Choice {
 struct Link {
     /// Since when it is carried.
     since: Option<Instant>,
-    /// When this relay last brought a proof first.
+    /// When this relay was last found to bring many of its proofs first.
     news_at: Option<Instant>,
     /// When it was last left as beyond help, unless it has been on time since.
     given_up_at: Option<Instant>,
@@ -46,21 +46,18 @@ impl Choice {
         let stale_after = Duration::from(protocol.stale_after);
         let links = ledgers.iter().map(|ledger| (*ledger, Link::default())).collect();
         let (lag_max, lately) = (stale_after * 3 / 8, 2 * stale_after);
-        let mut choice = Self { links, random, lag_max, lately, retried_at: None };
-        let first = choice.shuffled(|_| true).into_iter().take(LINKS_MIN);
-        first.for_each(|ledger| choice.link(ledger).since = Some(Instant::now()));
-        choice
+        Self { links, random, lag_max, lately, retried_at: None }
     }
 
     pub fn carries(&self, ledger: LedgerId) -> bool {
         self.links[&ledger].since.is_some()
     }
 
+    /// Notes that this relay brings many of the link's proofs first.
     pub fn note_news(&mut self, ledger: LedgerId) {
         self.link(ledger).news_at = Some(Instant::now());
     }
 
-    /// For a venue that cannot say which links need a relay.
     pub fn carry_all(&mut self) {
         self.links.values_mut().for_each(|link| _ = link.since.get_or_insert_with(Instant::now));
     }
@@ -80,21 +77,20 @@ impl Choice {
     }
 
     fn leave_needless(&mut self) {
-        let spare = self.count(|it| it.since.is_some()).saturating_sub(LINKS_MIN);
         let is_needless = |it: &Link| {
             // Each of the others decides alone, so about half of the excess leaves at a time.
             let excess = u64::from(it.relays.saturating_sub(RELAYS_MAX));
             let is_drawn = || excess > 0 && self.random.range(0..2 * u64::from(it.relays)) < excess;
             it.since.is_some() && !it.is_late && !self.is_useful(it) && is_drawn()
         };
-        for ledger in self.shuffled(is_needless).into_iter().take(spare) {
+        for ledger in self.shuffled(is_needless) {
             self.link(ledger).since = None;
         }
     }
 
     fn take_up_needy(&mut self) {
         let now = Instant::now();
-        let room = LINKS_MIN + self.count(|it| self.is_useful(it));
+        let room = TRIALS_MIN + self.count(|it| self.is_useful(it));
         let is_fruitless = |it: &Link| it.since.is_some() && it.is_needy() && !self.is_useful(it);
         let trials = self.count(|it| is_fruitless(it) && self.is_recent(it.since));
         let mut failed = self.shuffled(|it| is_fruitless(it) && !self.is_recent(it.since));
@@ -106,7 +102,7 @@ impl Choice {
         }
         // Its share of the links shows about how many relays there are, of which a few should join at a time.
         let carried = self.count(|it| it.since.is_some()) as u64;
-        let is_drawn = || self.random.range(0..self.links.len() as u64) < carried;
+        let is_drawn = || self.random.range(0..self.links.len() as u64) <= carried;
         let mut needy =
             self.shuffled(|it| it.since.is_none() && it.is_needy() && (it.is_late || is_drawn()));
         needy.sort_by_key(|ledger| (self.links[ledger].given_up_at, !self.links[ledger].is_late));

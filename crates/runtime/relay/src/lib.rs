@@ -33,6 +33,8 @@ pub use client::Route;
 pub use metrics::Metrics;
 pub use once::{Carried, Trip, once};
 
+/// A relay with no more links than this always carries them, and so needs no word from the venue.
+const FEW_LINKS: usize = 3;
 /// How many times a relay asks for the venue's report in the time that a link takes to go stale.
 const REPORTS_BEFORE_STALE: u32 = 10;
 
@@ -85,15 +87,14 @@ pub async fn run(host: Host, config: Config) -> client::Result<()> {
     let protocol = &config.deployment.protocol;
     let mut choice = Choice::new(&config.ledgers, protocol, host.random.clone());
     let gap = Duration::from(protocol.stale_after) / REPORTS_BEFORE_STALE;
+    if links.len() <= FEW_LINKS {
+        links.iter_mut().for_each(|link| link.set_carried(true));
+        std::future::pending::<()>().await;
+    }
     loop {
-        links.iter_mut().for_each(|link| link.set_carried(choice.carries(link.ledger)));
-        if links.len() <= choice::LINKS_MIN {
-            std::future::pending::<()>().await;
-        }
-        sleep(gap / 2 + gap * host.random.range(0..100) as u32 / 100).await;
         let report = timeout(gap * REPORTS_BEFORE_STALE, client.venue().link_relays()).await;
         for link in &mut links {
-            if link.has_brought_news() {
+            if link.is_often_first() {
                 choice.note_news(link.ledger);
             }
         }
@@ -104,5 +105,7 @@ pub async fn run(host: Host, config: Config) -> client::Result<()> {
             Ok(Err(error)) => tracing::warn!(code = error.code(), "{error}"),
             Err(_) => client.venue().connection().await.close(),
         }
+        links.iter_mut().for_each(|link| link.set_carried(choice.carries(link.ledger)));
+        sleep(gap / 2 + gap * host.random.range(0..100) as u32 / 100).await;
     }
 }

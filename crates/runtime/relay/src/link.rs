@@ -8,13 +8,18 @@ use crate::carrier::Carrier;
 use crate::metrics::{Counts, Metrics};
 use crate::{Passage, Route};
 
+/// What is kept of the recent counts each time that they are read.
+const DECAY: f64 = 0.8;
+
 pub(crate) struct Link {
     pub ledger: LedgerId,
     lanes: Vec<Lane>,
     passage: Passage,
     carriers: JoinSet<()>,
-    /// How many proofs it had brought first, when last asked.
-    news: u64,
+    /// How many proofs it had brought first, and how many not, when last asked.
+    deliveries: [u64; 2],
+    /// The same, with older ones counted less.
+    recent: [f64; 2],
 }
 
 struct Lane {
@@ -38,7 +43,8 @@ impl Link {
             Ok(Lane { route, source: source.clone(), destination: destination.clone(), counts })
         };
         let lanes = Route::of_link(ledger).map(lane).collect::<client::Result<_>>()?;
-        Ok(Self { ledger, lanes, passage: passage.clone(), carriers: JoinSet::new(), news: 0 })
+        let (carriers, deliveries, recent) = Default::default();
+        Ok(Self { ledger, lanes, passage: passage.clone(), carriers, deliveries, recent })
     }
 
     pub fn set_carried(&mut self, is_carried: bool) {
@@ -52,9 +58,13 @@ impl Link {
         }
     }
 
-    /// Whether it has brought a proof first since the last call.
-    pub fn has_brought_news(&mut self) -> bool {
-        let news = self.lanes.iter().map(|lane| lane.counts.news()).sum();
-        std::mem::replace(&mut self.news, news) < news
+    /// Whether it has brought a proof first since the last call, and a quarter of its recent ones. Among
+    /// many equal relays, each is first now and then.
+    pub fn is_often_first(&mut self) -> bool {
+        let count = |kind: usize| self.lanes.iter().map(|it| it.counts.deliveries()[kind]).sum();
+        let (now, before): ([u64; 2], _) = ([0, 1].map(count), self.deliveries);
+        self.recent = [0, 1].map(|it| self.recent[it] * DECAY + (now[it] - before[it]) as f64);
+        self.deliveries = now;
+        now[0] > before[0] && 3.0 * self.recent[0] >= self.recent[1]
     }
 }

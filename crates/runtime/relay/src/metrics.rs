@@ -91,9 +91,9 @@ impl Counts {
         (if is_news { &self.first } else { &self.duplicates }).inc();
     }
 
-    /// How many proofs this relay has brought first.
-    pub fn news(&self) -> u64 {
-        self.first.get()
+    /// How many proofs this relay has brought first, and how many it has not.
+    pub fn deliveries(&self) -> [u64; 2] {
+        [self.first.get(), self.duplicates.get()]
     }
 
     pub fn refused(&self, refusal: &Refusal) {

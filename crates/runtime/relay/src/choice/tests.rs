@@ -100,7 +100,6 @@ async fn a_link_that_becomes_late_does_not_wait_behind_those_that_are_down() {
     let last = LedgerId(LEDGERS);
     let report = |lag| [LinkRelays { peer: last, relays: 1_000, lag: Some(lag) }];
     let relay = &mut model.relays[0];
-    assert!(!relay.carries(last));
     for _ in 0..1_500 {
         tokio::time::advance(ROUND).await;
         relay.revise(&report(Span(0)));
