@@ -2160,6 +2160,11 @@ export interface components {
             progress: components["schemas"]["GateProgress"];
             /** @enum {string} */
             type: "gate_moved";
+        } | {
+            of: components["schemas"]["Priced"];
+            reported?: components["schemas"]["Price"] | null;
+            /** @enum {string} */
+            type: "price_held_back";
         };
         /** @description `amount` is claimed on liens that expire within `within`. */
         Expiring: {

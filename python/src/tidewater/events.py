@@ -67,6 +67,11 @@ class Doubt(Event):
     doubt: models.Doubt | None
 
 
+class PriceHeldBack(Event):
+    of: models.Priced
+    reported: Decimal | None
+
+
 class Paused(Event):
     pause: str | None
 

@@ -68,10 +68,20 @@ impl Shared {
     fn read_halted_markets(&mut self) -> bool {
         let halted =
             self.listings.markets.iter_mut().filter(|it| it.status == MarketStatus::Halted);
-        let moved =
-            halted.fold(false, |moved, it| it.pricing.read_halted(self.now, &self.terms) | moved);
-        self.listings.epoch += u64::from(moved);
-        moved
+        halted.fold(false, |moved, it| it.pricing.read_halted(self.now, &self.terms) | moved)
+    }
+
+    /// A median that is held back moves credit and worse values, though an old or halted price's doubt
+    /// does not name it. `before` has each price's last one.
+    fn announce_held_back(&mut self, context: &mut Context, before: Vec<Option<Price>>) {
+        let mut changed = false;
+        for ((of, pricing), before) in self.listings.priced().zip(before) {
+            if pricing.is_missing() && pricing.held_back() != before {
+                context.emit(Event::PriceHeldBack { of, reported: pricing.held_back() });
+                changed = true;
+            }
+        }
+        self.listings.epoch += u64::from(changed);
     }
 }
 
@@ -90,6 +100,7 @@ impl Venue {
     }
 
     fn take_prices(&mut self, context: &mut Context) {
+        let held_back = self.shared.listings.priced().map(|(_, it)| it.held_back()).collect();
         if self.shared.now.since(self.reporting.moved) >= self.shared.links.protocol.pace
             && self.shared.read_reports()
         {
@@ -100,6 +111,7 @@ impl Venue {
             self.move_prices(context);
         }
         self.assess_prices(context);
+        self.shared.announce_held_back(context, held_back);
     }
 
     /// A closed venue takes only the first price of an asset, without which its link cannot be repaired.

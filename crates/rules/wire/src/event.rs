@@ -126,6 +126,9 @@ pub enum Event {
     Gate { entry: Box<GateEntry> },
     /// Collateral ledger: a report, a restore or the operators have left its gate here.
     GateMoved { progress: Box<GateProgress> },
+    /// Venue: while a price stays `old` or `halted`, its reporters' median is now held back at `reported`,
+    /// or no longer is. It counts as a `suspect` doubt's price does, until the next of either or the doubt's end.
+    PriceHeldBack { of: Priced, reported: Option<Price> },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -329,7 +332,7 @@ impl Event {
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
             Gate { entry } => entry.owner.is_some(),
-            GateMoved { .. } => false,
+            GateMoved { .. } | PriceHeldBack { .. } => false,
             Prices { markets, .. } => !markets.is_empty(),
             Doubt { .. } | Paused { .. } | Preferred { .. } | MarginCall { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
@@ -372,9 +375,11 @@ impl Event {
             Level { market, .. } => [Some(Topic::Book { market }), None],
             Trade { market, .. } => [Some(Topic::Trades { market }), None],
             WriteDown { .. } | Repayment { .. } | Correction { .. } => [None, None],
-            Prices { .. } | Funding { .. } | Doubt { .. } | Paused { .. } => {
-                [Some(Topic::Prices), None]
-            }
+            Prices { .. }
+            | Funding { .. }
+            | Doubt { .. }
+            | PriceHeldBack { .. }
+            | Paused { .. } => [Some(Topic::Prices), None],
             SupplyCap { .. } | OutflowLimit { .. } | Grace { .. } | Settlement { .. } => {
                 [None, None]
             }

@@ -144,6 +144,27 @@ impl Venue {
         self.doubts.declare(of, doubt, self.now.stamp);
     }
 
+    /// Only a price that is old or halted needs this event, and the reporters must have said as much.
+    pub(super) fn check_held_back(&self, of: Priced, reported: Option<Price>, out: &mut Findings) {
+        let is_missing = matches!(self.doubts.of(of), Some(Doubt::Old | Doubt::Halted));
+        require!(
+            out,
+            is_missing,
+            BadPrice,
+            "{} is held back, and neither old nor halted",
+            Named(of)
+        );
+        if let Some((price, &(low, high))) = reported.zip(self.doubts.reported.get(&of)) {
+            require!(
+                out,
+                (low..=high).contains(&price),
+                BadPrice,
+                "{} is held back at {price}, and its reports are from {low} to {high}",
+                Named(of)
+            );
+        }
+    }
+
     /// Checks a move from `old`, and says whether it has to be the median of today's reports.
     pub(super) fn check_step(
         &mut self,

@@ -497,6 +497,7 @@ impl Venue {
                 self.note_doubt_for_old_prices(of, doubt);
                 self.declare_doubt(of, doubt)
             }
+            Event::PriceHeldBack { of, reported } => self.check_held_back(of, reported, out),
             Event::Paused { pause } => self.change_pause(pause, out),
             Event::Bankruptcy { account, ref anchors, shortfall } => {
                 self.note_forgiven(account, shortfall);

@@ -337,6 +337,19 @@ fn one_that_fills_a_cancelled_order_or_while_it_should_wait() {
 }
 
 #[test]
+fn one_that_holds_back_a_price_which_nobody_reported() {
+    let (world, of) = (long_and_short(Version::CURRENT, |_| {}), Priced::Asset { asset: DOLLARS });
+    let held_back = || Event::PriceHeldBack { of, reported: Some(Price(100_000)) };
+    catches(&world, Check::BadPrice, "neither old nor halted", |tape| {
+        insert(tape, is_trade, held_back())
+    });
+    catches(&world, Check::BadPrice, "its reports are from 1 to 1", |tape| {
+        insert(tape, is_trade, held_back());
+        insert(tape, is_trade, Event::Doubt { of, doubt: Some(Doubt::Old) });
+    });
+}
+
+#[test]
 fn one_that_backs_new_risk_with_a_suspect_assets_old_price() {
     let (of, reported) = (Priced::Asset { asset: DOLLARS }, Price(100_000));
     catches(

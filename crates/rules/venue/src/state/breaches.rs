@@ -5,9 +5,9 @@ use wire::{Span, Stamp};
 
 /// A breach that comes this long after the last breach or seizure begins a new run.
 const RUN_GAP: Span = Span::seconds(60);
-/// How long a debt may wait for closes to end its breach. With a revisit and a relay's round trip,
-/// that leaves a seizure well inside the two seconds that a proof may take.
-const WAIT_MAX: Span = Span::millis(500);
+/// How long a debt may wait for closes to end its breach. With five prices a second it is then seized at the second
+/// price, and with a relay's round trip that is inside the 750 ms that a crash's slowest seizure should take.
+const WAIT_MAX: Span = Span::millis(300);
 /// How long it may wait for a turn that is queued already, however slowly closes go.
 const QUEUED_MAX: Span = Span::seconds(1);
 

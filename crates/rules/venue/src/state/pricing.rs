@@ -125,9 +125,13 @@ impl Pricing {
         self.guard.accepted
     }
 
-    /// Whether the last median was held back, even if the price has since become old.
+    /// The last median, if it was held back, even if the price is old or halted.
+    pub fn held_back(&self) -> Option<Price> {
+        self.guard.suspect()
+    }
+
     pub fn is_suspect(&self) -> bool {
-        self.guard.suspect().is_some()
+        self.held_back().is_some()
     }
 
     pub fn has_suspect_rise(&self) -> bool {

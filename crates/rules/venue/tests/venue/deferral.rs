@@ -79,11 +79,11 @@ fn a_small_debt_is_seized_in_a_deep_breach() {
 }
 
 #[test]
-fn a_debt_waits_for_an_empty_book_for_half_a_second() {
+fn a_debt_waits_for_an_empty_book_for_300_milliseconds() {
     let mut desk = after_a_first_breach(USD, "108000");
     desk.instruct('M', Instruction::CancelAll { market: None }).unwrap();
     assert_eq!(fall(&mut desk, "93.7"), (0, false));
     desk.venue = reload(&desk.venue);
-    desk.block_after(Span::millis(500), vec![]);
+    desk.block_after(Span::millis(300), vec![]);
     assert_eq!(desk.margin('A').balance, n("0"));
 }

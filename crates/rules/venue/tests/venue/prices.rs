@@ -359,3 +359,39 @@ fn four_reporters_give_the_lower_of_their_middle_two() {
     desk.block_after(PACE, reports.collect());
     assert_eq!(desk.btc(), (n("105.5"), None));
 }
+
+/// After an outage, BTC and FERRO have new prices that wait for the dead feeds, and so stay old.
+fn waiting_for_dead_feeds() -> Desk {
+    let mut desk = usual();
+    desk.join(&[('L', USD, "10000"), ('S', USD, "10000")]);
+    desk.cross('L', 'S', "10");
+    (desk.dead_feeds, desk.marks[0], desk.prices[FERRO.index()]) = (true, n("101"), n("0.99"));
+    desk.block_after(Span::seconds(5), vec![]);
+    desk.tick();
+    assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+    desk
+}
+
+#[test]
+fn an_event_gives_the_report_that_lowers_credit_while_a_price_stays_old() {
+    let mut desk = waiting_for_dead_feeds();
+    desk.lock('A', FERRO, "1000");
+    for (price, reported, credit) in [("0.4", Some(n("0.4")), "320"), ("0.98", None, "800")] {
+        desk.report_price(FERRO, price);
+        let of = Priced::Asset { asset: FERRO };
+        assert_eq!(desk.events, [Event::PriceHeldBack { of, reported }]);
+        assert_eq!(desk.margin('A').credit, n(credit));
+    }
+}
+
+#[test]
+fn a_report_that_moves_an_old_marks_worse_value_counts_alike_after_a_restart() {
+    let mut desk = waiting_for_dead_feeds();
+    desk.lock('S', USD, "1000");
+    let before = desk.margin('S').free;
+    desk.report_marks(&["250"]);
+    assert_eq!(desk.btc(), (n("100"), Some(Doubt::Old)));
+    let mut restarted = desk.clone();
+    restarted.venue = reload(&desk.venue);
+    assert_eq!([desk, restarted].map(|it| it.margin('S').free), [before - n("500"); 2]);
+}

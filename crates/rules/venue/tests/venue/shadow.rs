@@ -201,6 +201,9 @@ impl Shadow {
                     self.accounts.values_mut().for_each(|it| _ = it.before_fall.remove(&asset));
                 }
             },
+            Event::PriceHeldBack { of: Priced::Asset { asset }, reported } => {
+                assert!(self.fallen.insert(asset, reported.unwrap_or(Price::MAX)).is_some());
+            }
             Event::Claim { account, claim, change: ClaimChange::Locked, amount }
                 if amount > Amount::ZERO && self.fallen.contains_key(&claim.asset) =>
             {
