@@ -46,6 +46,8 @@ changes! {
         WriteDownsAreCorrected,
         /// A cancel bars the earlier orders of its session, and nothing is revoked.
         SessionsBarOrders,
+        /// In a run of breaches, a debt under a quarter of the collateral waits, even if paying would cure the breach.
+        MoreDebtsWait,
     }
 
     V5 {

@@ -1,5 +1,5 @@
 //! From version 4, a liquidation may close positions before it seizes what is owed. That is allowed
-//! only for a small debt, in a breach that is not the first, is not deep, and that paying would not cure.
+//! only for a small debt, in a breach that is neither the first nor deep, and before version 6 only if paying would not cure it.
 
 use wire::*;
 
@@ -13,8 +13,6 @@ use crate::{Check, Map};
 
 /// A breach is a first one if its account has had no other for this long, and no seizure for one.
 const QUIET: Span = Span::seconds(60);
-/// A small debt is under what the claims would fetch, divided by this.
-const SMALL_DIVISOR: Wide = Wide(10);
 
 /// It is not saved or exported.
 #[derive(Default)]
@@ -75,13 +73,19 @@ impl Venue {
             debt.share(freed.max(ZERO), fetches(it) + Wide(1))
         };
         let most_lacked = outlook.standing.maintenance - self.outlook(book, Lean::Surely).equity();
+        // A small debt is under what the claims would fetch, divided by this.
+        let more_wait = self.version.has(Change::MoreDebtsWait);
+        let (divisor, too_large) = match more_wait {
+            true => (Wide(4), "which is over a quarter of its collateral"),
+            false => (Wide(10), "which is over a tenth of its collateral"),
+        };
         let why = if self.breaches.latest.get(&account).is_some_and(|it| it.is_unpaid) {
             "in its first breach"
         } else if outlook.sure_depth() > rounding {
             "in a deep breach"
-        } else if debt * SMALL_DIVISOR > book.claims.iter().map(fetches).sum() {
-            "which is over a tenth of its collateral"
-        } else if book.claims.iter().all(|it| gain(it) > most_lacked + rounding) {
+        } else if debt * divisor > book.claims.iter().map(fetches).sum() {
+            too_large
+        } else if !more_wait && book.claims.iter().all(|it| gain(it) > most_lacked + rounding) {
             "and paying would have cured its breach"
         } else {
             return;

@@ -1,4 +1,4 @@
-//! What version 4 allows in a crash, and version 3 does not.
+//! What each version from 4 allows in a crash, and the one before does not.
 
 use tidewater_audit::Check;
 use wire::*;
@@ -38,16 +38,37 @@ fn is_clean_from_the_middle(world: &mut World, rest: impl FnOnce(&mut World)) {
     assert_eq!(resume_after(&world.tape, records).violations, []);
 }
 
-#[test]
-fn a_close_that_leaves_the_wrong_debt_unseized_is_caught() {
-    let mut world = long_on(Version::V4, 108_000);
+/// "long" has paid for a first breach, and has been closed in a second without paying.
+fn closed_with_a_small_debt(version: Version) -> World {
+    let mut world = long_on(version, 108_000);
     fall(&mut world, &["94"]);
     let kind = OrderKind::Limit { price: "93.7".parse().unwrap() };
     world
         .place(&trader("short"), NewOrder::new(MARKET, Side::Buy, Size::whole(10_000), kind))
         .unwrap();
     is_clean_from_the_middle(&mut world, |world| fall(world, &["93.7"]));
+    world
+}
 
+#[test]
+fn from_version_6_a_debt_may_wait_up_to_a_quarter_and_even_if_paying_would_cure() {
+    let mut world = closed_with_a_small_debt(Version::V6);
+    catches(&world, Check::MissedSeizure, "over a quarter of its collateral", |tape| {
+        tape.deployment.assets[0].conversion_fee = Rate(800_000);
+    });
+    catches(
+        &world,
+        Check::MissedSeizure,
+        "in its first breach",
+        |tape| change!(tape, VENUE, Event::Seizure { seizure, .. } => seizure.reason = SeizureReason::Settlement),
+    );
+    world.tape.deployment.markets[0].maintenance_margin = Rate(47_030);
+    assert!(world.tape.audit().violations.iter().all(|it| it.check != Check::MissedSeizure));
+}
+
+#[test]
+fn a_close_that_leaves_the_wrong_debt_unseized_is_caught() {
+    let world = closed_with_a_small_debt(Version::V4);
     catches(
         &world,
         Check::MissedSeizure,

@@ -266,7 +266,7 @@ impl Conductor<'_> {
 
     /// Waits for seizures and backlogs to land, and for the venue to finish liquidating.
     async fn let_land(&self) {
-        // A debt may wait for half a second, so the last prices bring seizures after the end.
+        // A debt may wait for a moment, so the last prices bring seizures after the end.
         let last_seizures = Duration::from_secs(1);
         sleep(last_seizures).await;
         let (mut left, mut changed) = (None, Instant::now());

@@ -1,45 +1,27 @@
 //! Leaving a small debt unseized in a run of breaches.
 //!
 //! A liquidation stops just above maintenance margin, so in a slide each price brings another breach.
-//! Where a close must follow anyway, seizing first changes nothing but when the collateral is
-//! converted. It stays locked, and pays at a later breach, a release, a lapse or the next settlement.
+//! A seizure frees only the haircut on what it takes, so each would put off the close for less time than the last.
+//! The collateral stays locked, and pays at a later breach, a release, a lapse or the next settlement.
 
-use wire::{Amount, Rate, Usd};
+use wire::Rate;
 
-use crate::math::{mul_div_ceil, share_floor};
+use crate::math::share_floor;
 use crate::scopes::AccountRef;
 use crate::standing::Standing;
-use crate::state::holding::Holding;
 
 /// The most that may wait, as a share of what the account's claims would fetch. `journal/seizing-less.md`
 /// compares others.
-const DEFERRED_MAX: Rate = Rate(100_000);
-/// More than the rounding of a seizure can add to equity, beyond the value of a unit of each asset.
-const ROUNDING_ALLOWANCE: Usd = Usd(16);
+const DEFERRED_MAX: Rate = Rate(250_000);
 
 impl AccountRef<'_> {
     /// Whether an account that is surely short goes straight to its next close.
     pub(super) fn defers_debt(&self, standing: &Standing) -> bool {
-        let debt = standing.sure_debt();
         self.account.breaches.allow_waiting(self.shared.now)
             && self.shared.pause.is_none()
             && !self.account.positions().is_empty()
             && !standing.is_unsure()
-            && debt < share_floor(standing.fetch, DEFERRED_MAX)
+            && standing.sure_debt() < share_floor(standing.fetch, DEFERRED_MAX)
             && !standing.is_deep(standing.equity())
-            && standing.is_surely_short(standing.equity() + self.most_gained_by_paying(debt))
-    }
-
-    /// A seizure frees the haircut on what it takes. This assumes the asset that frees the most.
-    fn most_gained_by_paying(&self, debt: Usd) -> Usd {
-        let gain = |holding: &Holding| {
-            let asset = self.asset(holding);
-            let fee = asset.terms.conversion_fee;
-            let freed = (asset.haircut() - fee).max(Rate::ZERO);
-            Usd(mul_div_ceil(debt.0, freed.wide(), (Rate::ONE - fee).wide().max(1)))
-                + asset.worth(Amount(1))
-        };
-        let claimed = self.account.holdings.iter().filter(|it| it.live() > Amount::ZERO);
-        claimed.map(gain).max().unwrap_or_default() + ROUNDING_ALLOWANCE
     }
 }

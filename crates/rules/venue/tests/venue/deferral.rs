@@ -51,10 +51,12 @@ fn a_debt_that_has_waited_is_seized_by_a_release_and_by_settlement() {
 }
 
 #[test]
-fn a_debt_of_a_tenth_of_the_collateral_is_seized() {
-    let mut desk = after_a_first_breach(USD, "108000");
-    desk.mark("93.4");
-    assert!(seizes_first(&desk));
+fn a_debt_waits_until_it_is_a_quarter_of_the_collateral() {
+    for (mark, is_seized) in [("92.62", false), ("92.56", true)] {
+        let mut desk = after_a_first_breach(USD, "108000");
+        desk.mark(mark);
+        assert_eq!(seizes_first(&desk), is_seized, "{mark}");
+    }
 }
 
 #[test]
@@ -65,9 +67,11 @@ fn a_breach_after_a_quiet_minute_is_a_first_breach() {
 }
 
 #[test]
-fn a_debt_is_seized_if_that_cures_the_breach() {
+fn only_a_first_breach_is_sure_to_be_cured_by_a_small_seizure() {
     let mut desk = after_a_first_breach(FERRO, "126000");
-    assert_eq!(fall(&mut desk, "93.5"), (1, false));
+    let mut later = desk.clone();
+    later.wait(minutes(1));
+    assert_eq!([fall(&mut desk, "93.5"), fall(&mut later, "93.5")], [(0, true), (1, false)]);
 }
 
 #[test]
