@@ -52,7 +52,7 @@ fn a_debt_that_has_waited_is_seized_by_a_release_and_by_settlement() {
 
 #[test]
 fn a_debt_waits_until_it_is_a_quarter_of_the_collateral() {
-    for (mark, is_seized) in [("92.62", false), ("92.56", true)] {
+    for (mark, is_seized) in [("92.82", false), ("92.8", true)] {
         let mut desk = after_a_first_breach(USD, "108000");
         desk.mark(mark);
         assert_eq!(seizes_first(&desk), is_seized, "{mark}");
