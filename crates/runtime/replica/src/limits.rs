@@ -10,7 +10,7 @@ pub const CONNECTIONS_MAX: usize = 4_096;
 pub const FILES_RESERVED: u64 = 768;
 /// Enough connections for gateways, relays and operators.
 pub const CONNECTIONS_MIN: u64 = 128;
-/// Connections that a follower passes on to the leader. A new one displaces the oldest.
+/// Connections that a follower passes on to the leader. They make way as others do.
 pub const FORWARDED_MAX: usize = 64;
 /// How long a new connection may take over TLS and `Hello`.
 pub const GREETING_TIME_MAX: Duration = Duration::from_secs(5);

@@ -3,7 +3,6 @@
 //! It passes their connections on, so one client's broken route needs no new leader. It says that the
 //! leader is out of reach only when it cannot connect there itself, so no caller can feign that.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -18,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::stream::ANSWER_BYTES_MAX;
 use wire::{Key, ReplicaInfo};
 
+use super::listener::one_to_end;
 use crate::connection::Connection;
 use crate::limits::{FORWARDED_MAX, GREETING_TIME_MAX};
 use crate::node::Node;
@@ -31,8 +31,7 @@ const MISS_MEMORY: Duration = Duration::from_millis(1_250);
 
 pub struct Forwarding {
     replicas: watch::Receiver<Vec<ReplicaInfo>>,
-    /// Oldest first.
-    forwarded: Mutex<VecDeque<Weak<Connection>>>,
+    forwarded: Mutex<Vec<Weak<Connection>>>,
     leader_wanted: Notify,
     /// The term of a leader that it could not connect to, and until when that counts.
     missed: Mutex<Option<(u64, Instant)>>,
@@ -86,7 +85,9 @@ impl Forwarding {
         let seat = node.leader().filter(|it| *it != node.config.replica);
         let leader = seat.and_then(|it| self.replicas.borrow().get(it.index()).map(Endpoint::from));
         let Some(leader) = leader.filter(|it| it.identity == Some(identity)) else { return Ok(()) };
-        self.make_room_for(client);
+        if !self.make_room_for(client, node.now()) {
+            return Ok(());
+        }
         let stream = timeout(GREETING_TIME_MAX, leader.dial(&node.host)).await??;
         let (mut answers, mut to_leader) = frame::split(stream, ANSWER_BYTES_MAX);
         let pass_calls = async {
@@ -110,14 +111,17 @@ impl Forwarding {
         tokio::select! { ended = pass_calls => ended, ended = pass_answers => ended }
     }
 
-    fn make_room_for(&self, client: &Arc<Connection>) {
+    fn make_room_for(&self, client: &Arc<Connection>, now: u64) -> bool {
         let mut forwarded = self.forwarded.lock();
-        forwarded.retain(|it| it.strong_count() > 0);
-        forwarded.push_back(Arc::downgrade(client));
-        if forwarded.len() > FORWARDED_MAX
-            && let Some(oldest) = forwarded.pop_front().and_then(|it| it.upgrade())
-        {
-            oldest.outbox.cut_off();
+        let mut open = Vec::from_iter(forwarded.iter().filter_map(Weak::upgrade));
+        if open.len() >= FORWARDED_MAX {
+            let Some(leaving) = one_to_end(open.iter(), client.caller.source(), now) else {
+                return false;
+            };
+            open.extract_if(.., |it| it.id == leaving).for_each(|it| it.outbox.cut_off());
         }
+        client.heard_at.store(now, Relaxed);
+        *forwarded = open.iter().chain([client]).map(Arc::downgrade).collect();
+        true
     }
 }

@@ -143,6 +143,8 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
                         session.await;
                         id
                     });
+                    // With a crowd's handshakes all under way, answers would be so late that callers dial again.
+                    tokio::task::yield_now().await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -159,10 +161,19 @@ fn caller(address: &str, connection: Weak<Connection>) -> Caller {
     Caller::new(address, move || connection.upgrade().iter().for_each(|it| it.outbox.cut_off()))
 }
 
-/// Ends a connection for a newcomer, if one is not at work, or another address has more than its share.
-/// Otherwise each that was ended would dial again and end another. Listed servers are spared.
 fn evict(open: &mut BTreeMap<u64, Arc<Connection>>, newcomer: Source, now: u64) -> bool {
-    let clients = || open.values().filter(|it| it.identity.get().is_none());
+    let leaving = one_to_end(open.values(), newcomer, now).and_then(|id| open.remove(&id));
+    leaving.inspect(|it| it.outbox.cut_off()).is_some()
+}
+
+/// The connection that makes way for a newcomer, if one is not at work, or another address has more than its share.
+/// Otherwise each that was ended would dial again and end another. Listed servers are spared.
+pub(super) fn one_to_end<'a>(
+    open: impl Iterator<Item = &'a Arc<Connection>> + Clone,
+    newcomer: Source,
+    now: u64,
+) -> Option<u64> {
+    let clients = || open.clone().filter(|it| it.identity.get().is_none());
     let by_silence = |it: &&Arc<Connection>| (it.has_subscriptions(), it.heard_at.load(Relaxed));
     let idle = clients().min_by_key(by_silence).filter(|it| {
         let (has_subscriptions, heard_at) = by_silence(it);
@@ -175,6 +186,5 @@ fn evict(open: &mut BTreeMap<u64, Arc<Connection>>, newcomer: Source, now: u64) 
         let its = clients().filter(|it| it.caller.source() == *largest);
         its.min_by_key(by_silence).filter(|_| *count > counts[&newcomer])
     });
-    let leaving = leaving.map(|it| it.id).and_then(|id| open.remove(&id));
-    leaving.inspect(|it| it.outbox.cut_off()).is_some()
+    leaving.map(|it| it.id)
 }
