@@ -27,6 +27,7 @@ use crate::backoff::Backoff;
 use crate::clock::Called;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
+use crate::in_order::InOrder;
 use crate::meanings::Meanings;
 use crate::outbox::Outbox;
 use crate::redial::{Access, Redialer, Wanted};
@@ -53,10 +54,10 @@ struct Inner {
     /// Who must have signed its answers, if they come through a gateway that is not trusted.
     signers: Option<Arc<Signers>>,
     /// Those who wait for the clock take this in turn, so their commands stay in order.
-    clock_reading: tokio::sync::Mutex<Option<time::Lead>>,
+    clock_reading: InOrder<Option<time::Lead>>,
     meanings: Arc<Meanings>,
     /// The ledger's names as last read. Commands take this in turn too.
-    names: tokio::sync::Mutex<Option<numbers::Reading>>,
+    names: InOrder<Option<numbers::Reading>>,
     last_seen: reports::LastSeen,
     outbox: Outbox,
     /// Turns at asking what became of a command.

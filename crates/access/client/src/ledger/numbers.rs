@@ -34,7 +34,7 @@ impl Ledger {
     /// While one command waits for the names, later ones wait behind it, so that none overtakes it.
     pub(super) async fn check_numbers(&self, action: &Action) -> Result<()> {
         let numbers = self.meanings().later_numbers(action);
-        if self.0.names.try_lock().is_ok_and(|mut kept| self.confirms(&mut kept, &numbers)) {
+        if self.0.names.if_free(|kept| self.confirms(kept, &numbers)) == Some(true) {
             return Ok(());
         }
         let checked = timeout(self.patience(), self.check_in_turn(numbers)).boxed().await;
@@ -46,6 +46,7 @@ impl Ledger {
         if self.confirms(&mut kept, &numbers) {
             return Ok(());
         }
+        kept.prolong();
         if let Some(renewal) = kept.as_mut().and_then(|it| it.renewal.as_mut()) {
             *kept = renewal.await.ok().and_then(Result::ok);
             if self.confirms(&mut kept, &numbers) {

@@ -27,7 +27,7 @@ impl Ledger {
     pub async fn now(&self) -> Result<Stamp> {
         let clock = self.redialer().clock();
         if let Some(now) = clock.now().filter(|_| !clock.is_stale())
-            && self.0.clock_reading.try_lock().is_ok_and(|lead| self.is_believed(now, *lead))
+            && self.0.clock_reading.if_free(|lead| self.is_believed(now, *lead)) == Some(true)
         {
             return Ok(now);
         }
@@ -40,11 +40,13 @@ impl Ledger {
         let clock = self.redialer().clock();
         let mut lead = self.0.clock_reading.lock().await;
         if clock.now().is_none() {
+            lead.prolong();
             self.connection().await;
         }
         let now = || clock.now().ok_or_else(|| self.unreachable(None));
         let is_believed = self.is_believed(now()?, *lead);
         if !is_believed || clock.is_stale() {
+            lead.prolong();
             let BlockInfo { stamp, term, .. } = match self.overview().await {
                 Ok(overview) => overview.at,
                 Err(error) if is_believed || !self.uses_gateway() => return Err(error),
