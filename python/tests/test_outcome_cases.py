@@ -94,3 +94,12 @@ def test_a_gateway_that_lets_a_cancel_pass_an_order_is_left(start_gateway, file)
     with Client([first.url, second.url], KEY, deployment=file, trusts_gateway=True) as client:
         told = [outcome_of(lambda: client.execute(0, TABLE["actions"]["order"])) for _ in range(2)]
     assert told == ["overloaded", "placed"]
+
+
+def test_a_gateway_is_kept_when_its_leader_signs_that_it_shed_an_order(start_gateway, file):
+    first, second = start_gateway(), start_gateway()
+    first.answers["/v1/commands"] = lambda: answer("signed revoked", first.commands[-1])
+    second.answers["/v1/commands"] = lambda: answer("signed placed", second.commands[-1])
+    with Client([first.url, second.url], KEY, deployment=file) as client:
+        told = [outcome_of(lambda: client.execute(0, TABLE["actions"]["order"])) for _ in range(2)]
+    assert told == ["overloaded", "overloaded"]

@@ -94,6 +94,8 @@ function judge(
   const unknown: Report = { type: "unknown", cause: reason.message ?? reason.code, isForgotten };
   // A deadline comes within range as time passes, and a proxy may have kept a copy.
   if (reason.code === "deadline_too_far" || isForgotten) return [Fate.TurnedAway, unknown];
+  // The leader shed it, and has made that final.
+  if (envelope && block === 0) return [Fate.TurnedAway, { type: "refused", reason, envelope }];
   if (block != null) return [Fate.Decided, { type: "refused", reason, envelope }];
   if (reason.code === "overloaded") {
     const isDropped = opensRisk(action) && !entry.isInDoubt;
@@ -164,7 +166,8 @@ class Round {
     this.#bytes -= entry.text.length;
     this.#lastIdByFate[fate] = Math.max(this.#lastIdByFate[fate]!, id);
     const isOverloaded = report?.type === "refused" && report.reason.code === "overloaded";
-    if (isOverloaded && !entry.isInDoubt && opensRisk(entry.signed.command.action)) this.onBarred();
+    const isBarred = isOverloaded && fate === Fate.Decided && !entry.isInDoubt;
+    if (isBarred && opensRisk(entry.signed.command.action)) this.onBarred();
     entry.isInDoubt ||= fate !== Fate.TurnedAway;
     if (report) entry.report(report);
     else this.failed.push({ id, entry, fate, cause });

@@ -45,6 +45,14 @@ test("a gateway that lets a cancel pass an order is left", async (context) => {
   assert.deepEqual([first.commands.length, second.commands.length], [1, 1]);
 });
 
+test("a gateway is kept when its leader signs that it shed an order", async (context) => {
+  const [first, second] = [new StandIn(), new StandIn()];
+  first.answer = () => "signed revoked";
+  const client = await first.client(context, {}, [await second.start(context)]);
+  for (const _ of [1, 2]) await assert.rejects(client.order(ORDER), { code: "overloaded" });
+  assert.deepEqual([first.commands.length, second.commands.length], [2, 0]);
+});
+
 test("a call that cannot be signed holds up no later one", async (context) => {
   const client = await new StandIn().client(context);
   const calls = [[ORDER], [orders.market(0, "buy", "x")], Array(101).fill(ORDER), [], [ORDER]];

@@ -149,7 +149,12 @@ class _Copy:
     def accept(self, body: object) -> None:
         said = said_in(self._url, self.command.signed["command"], body)
         if isinstance(said.answer, Refused):
-            self.refuse(said.answer, is_by_ledger=True, envelope=said.envelope)
+            if said.envelope and parse_object(said.envelope["text"]).get("block") == 0:
+                # The leader shed it, and has made that final.
+                self.fate, said.answer.gateway = _Fate.TURNED_AWAY, self._url
+                self.command.settle(said)
+            else:
+                self.refuse(said.answer, is_by_ledger=True, envelope=said.envelope)
         else:
             self.fate = _Fate.DECIDED
             self.command.settle(said)

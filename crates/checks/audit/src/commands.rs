@@ -107,7 +107,7 @@ impl Commands {
 
     fn revoke(&mut self, orders: &[Revocation], block: &Block) {
         for order in orders.iter().filter(|it| it.deadline >= block.stamp) {
-            let name = if block.version >= Version::V5 { order.hashed() } else { *order };
+            let name = if block.version == Version::V5 { order.hashed() } else { *order };
             self.groups.entry(order.deadline.0 / GROUP.0).or_default().revoked.insert(name);
         }
     }

@@ -556,7 +556,10 @@ impl<R: Rules> Ledger<R> {
                 self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline)
                     == Refusal::DeadlinePassed
             }
-            false => self.sessions.bars_for_good(order),
+            false => {
+                self.sessions.bars_for_good(order)
+                    || self.has_sessions() && self.revoked.has_digest_of(order)
+            }
         };
         is_barred && self.receipts.has_not_run(order)
     }
@@ -732,12 +735,12 @@ impl<R: Rules> Ledger<R> {
         if self.gate.ledger != LedgerId::VENUE {
             return Err(Refusal::WrongLedger);
         }
-        if self.has_sessions() {
-            return Err(Refusal::no_revoking());
-        }
         let is_replica = self.replicas.iter().any(|it| it.identity == signer)
             || self.overtaken.was_just_replaced(signer);
-        if is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
+        if self.has_sessions() {
+            is_replica.then_some(()).ok_or_else(Refusal::no_revoking)?;
+            self.revoked.add(orders, self.last.stamp, self.version)?;
+        } else if is_replica && self.version.has(Change::CancelsBarEarlierOrders) {
             self.overtaken.add(orders, self.last.stamp);
         } else if self.version.has(Change::OnlySignersRevoke) {
             self.revoked.add(

@@ -1,6 +1,6 @@
-//! The orders that versions 4 and 5 revoked one by one, so that their logs replay as they ran.
+//! The orders that have been revoked one by one, until their deadlines.
 //!
-//! Version 6 adds none, and still bars those that are left until their deadlines.
+//! From version 6 only a leader revokes them, when it sheds them. The rest replays versions 4 and 5.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
@@ -17,7 +17,7 @@ const REVOKED_FOR_LONG_MAX: usize = REVOKED_MAX / 8;
 /// The furthest ahead that a revoked order's deadline may be, and the same for a short life.
 const REVOCATION_LIFE_MAX: Span = Span::seconds(12);
 const REVOCATION_LIFE_SHORT: Span = Span::seconds(4);
-/// The room in version 5.
+/// The room from version 5.
 const PACED_MAX: usize = REVOKED_MAX * 5 / 2;
 /// How many more a block may forget than it adds, so that none pauses for long.
 const FORGET_PER_BLOCK: usize = 1_024;
@@ -64,18 +64,23 @@ impl Revoked {
         self.0.get_max().is_some_and(|(last, ())| order <= *last) && self.0.contains_key(&order)
     }
 
+    pub fn has_digest_of(&self, order: &CommandId) -> bool {
+        self.contains(Revocation::of(order.deadline, order.digest))
+    }
+
     /// One that version 4 revoked by its digest stays so.
     fn names(&self, order: &CommandId, version: Version) -> bool {
-        self.contains(Revocation::of(order.deadline, order.digest))
+        self.has_digest_of(order)
             || version >= Version::V5
                 && self.contains(Revocation::by_request(order.deadline, order.request))
     }
 
-    /// Only a command that opens risk is ever barred, so nobody can revoke a cancel or a payment.
+    /// No cancel or payment is ever barred. Nor is an exit before version 6, whose lists also speak for those.
     pub fn bars(&self, command: &Verified, version: Version) -> bool {
         let Command { signer, request, deadline, ref action, .. } = *command.command();
         self.names(&CommandId { signer, request, deadline, digest: command.digest() }, version)
-            && action.opens_risk()
+            && (action.opens_risk()
+                || version.has(Change::SessionsBarOrders) && action.has_orders())
     }
 
     fn forget(&mut self, most: usize, now: Stamp) {

@@ -106,7 +106,7 @@ pub enum Action {
     /// At the venue, from version 4: make a choice about the account. An agent names the `account` it
     /// acts for, and may choose only initial margins.
     Prefer { account: Option<Key>, preference: Preference },
-    /// Only in logs of versions 4 and 5, where it barred these orders. Leaders refuse it.
+    /// Bars these orders, which were shed. Only a leader logs it, and refuses anyone else's.
     Revoke { orders: Vec<Revocation> },
     /// On a collateral ledger from version 6, signed by one of its gate's signers: report a part of the
     /// outside's log.

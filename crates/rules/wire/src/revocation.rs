@@ -1,10 +1,10 @@
 //! Signed lists of orders that can never run.
 //!
 //! A gateway keeps the bytes of an order that it says was shed, and could still send them. So that
-//! refusal is final only once the order has expired, or its [`Session`] has barred it. A replica signs
-//! that for many orders at once.
+//! refusal is final only once the order has expired, the leader has revoked it, or its [`Session`] has
+//! barred it. A replica signs that for many orders at once.
 //!
-//! Versions 4 and 5 revoked each such order instead. Their logs and clients still have those types.
+//! In versions 4 and 5 others revoked orders too. Their logs and clients still have those types.
 
 use crate::derives::*;
 use crate::text::hex_bytes;
@@ -27,7 +27,7 @@ hex_bytes! {
     OrderSecret, 8, "16"
 }
 
-/// Names an order: by its digest in version 4, and by its secret in version 5.
+/// Names an order: by its secret in version 5, and otherwise by its digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -50,11 +50,22 @@ pub struct ShedOrder {
 pub struct OrderName(pub [u8; 4]);
 
 impl Refusal {
-    /// What [`Action::Revoke`] now gets.
+    /// What [`Action::Revoke`] now gets, unless it is a leader's own.
     pub fn no_revoking() -> Self {
         Self::invalid(
             "orders are no longer revoked; a later cancel bars them, as in docs/signing.md",
         )
+    }
+}
+
+impl Receipt {
+    /// For an order that was shed, and could never run by that `stamp`. It was in no block.
+    pub fn of_shed(stamp: Stamp) -> Self {
+        Self { block: 0, stamp, outcome: Err(Refusal::Overloaded) }
+    }
+
+    pub fn is_of_shed(&self) -> bool {
+        *self == Self::of_shed(self.stamp)
     }
 }
 

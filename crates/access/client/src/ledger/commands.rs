@@ -248,7 +248,11 @@ impl Ledger {
             }
             Ok(Response::Receipt(receipt)) => {
                 unsent.forget(&signed.command);
-                return Ok(receipt);
+                return if receipt.is_of_shed() {
+                    Err(Refusal::Overloaded.into())
+                } else {
+                    Ok(receipt)
+                };
             }
             Ok(_) => Error::Protocol { expected: "a receipt" }.to_string(),
             Err(Failure { refusal, in_doubt: true }) => self.error(refusal).to_string(),

@@ -18,6 +18,7 @@ use strum::VariantArray;
 use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
+use super::revoking::Revoker;
 use super::traders::Traders;
 use crate::attest::{Asked, HalfSigned};
 use crate::connection::{Connection, Reply};
@@ -78,6 +79,7 @@ pub struct Pipeline {
     /// For each [`Kind`], over `unchecked` and `ready`.
     capacity: usize,
     batches_max: usize,
+    revoker: Arc<Revoker>,
     pub unchecked: Queue<Unchecked>,
     /// Those that took spare room, and whose accounts are being read.
     unproven: HashSet<Sender>,
@@ -159,10 +161,11 @@ async fn attested(
 }
 
 impl Pipeline {
-    pub fn new(capacity: usize, batches_max: usize) -> Self {
+    pub fn new(capacity: usize, batches_max: usize, revoker: Arc<Revoker>) -> Self {
         Self {
             capacity,
             batches_max,
+            revoker,
             unchecked: Queue::default(),
             unproven: HashSet::default(),
             paused: vec![],
@@ -205,7 +208,7 @@ impl Pipeline {
         self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
         if !self.has_room(&ticket, self.capacity) {
             if !self.has_spare_room(&ticket) {
-                command.call.reply.shed();
+                self.revoker.shed(&command.call.signed.command, command.call.reply);
                 return false;
             }
             if accounts.get(&ticket.sender).is_none() {
@@ -364,7 +367,7 @@ impl Pipeline {
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
-                call.reply.shed();
+                self.revoker.shed(&call.signed.command, call.reply);
                 continue;
             }
             oldest = oldest.min(call.arrived_at);

@@ -34,7 +34,7 @@ impl Waiting {
     pub fn answer(self, config: &Config, receipts: &[Receipt]) {
         let (mut to_sign, mut digests) =
             (Vec::with_capacity(self.digests.len()), self.digests.iter());
-        for (reply, receipt) in self.replies.iter().zip(receipts) {
+        for (reply, receipt) in self.replies.into_iter().zip(receipts) {
             let wanted = reply.signed_as.map(|it| (it, *digests.next().expect("it was added")));
             match (&receipt.outcome, wanted) {
                 // A receipt is final, and this command can still run once more operators have signed.
@@ -46,15 +46,20 @@ impl Waiting {
                 (_, None) => reply.send(Response::Receipt(receipt.clone())),
             }
         }
-        if to_sign.is_empty() {
-            return;
-        }
-        // Neighbours in the tree share most of their paths, which a connection then carries only once.
-        to_sign.sort_by_key(|(reply, _)| reply.connection.id);
-        let (replies, encoded): (Vec<_>, Vec<_>) = to_sign.into_iter().unzip();
-        let signed = EncodedReceipt::sign_all(encoded, config.origin(), &config.identity);
-        for (reply, receipt) in replies.into_iter().zip(signed) {
-            reply.connection.outbox.send_signed_receipt(reply.call, receipt);
-        }
+        send_signed(config, to_sign);
+    }
+}
+
+/// Sends the `receipts` under one signature.
+pub fn send_signed(config: &Config, mut receipts: Vec<(Reply, EncodedReceipt)>) {
+    if receipts.is_empty() {
+        return;
+    }
+    // Neighbours in the tree share most of their paths, which a connection then carries only once.
+    receipts.sort_by_key(|(reply, _)| reply.connection.id);
+    let (replies, encoded): (Vec<_>, Vec<_>) = receipts.into_iter().unzip();
+    let signed = EncodedReceipt::sign_all(encoded, config.origin(), &config.identity);
+    for (reply, receipt) in replies.into_iter().zip(signed) {
+        reply.connection.outbox.send_signed_receipt(reply.call, receipt);
     }
 }

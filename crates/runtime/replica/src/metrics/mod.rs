@@ -59,6 +59,7 @@ pub struct Metrics {
     pub signature_rechecks: Counter,
     pub trades_attested: Counter,
     pub attestations_missed: Counter,
+    pub revoked: Counter,
     pub forged_commands: Counter,
     pub connections_cut: Counter,
     /// Only an observer shows these.
@@ -145,6 +146,7 @@ impl Metrics {
                 "attestations_missed",
                 "Batches that it led and no follower attested in time",
             ),
+            revoked: metric(add, "revoked", "Shed orders whose refusals it made final"),
             forged_commands: metric(
                 add,
                 "forged_commands",

@@ -1,6 +1,8 @@
 //! A shed order's refusal becomes final under either version, and strangers cannot hold that up.
 
-use client::Connection;
+use std::time::Duration;
+
+use client::{Client, Connection};
 use fixtures::counted;
 use futures::future::join_all;
 use host::simulated::World;
@@ -54,6 +56,78 @@ async fn an_overtaken_order_never_runs_and_under_version_5_is_listed_only_once_i
         pass(3_500).await;
         assert!(is_listed().await);
     }
+}
+
+/// A hundred bids.
+fn bids() -> Action {
+    Action::Trade { account: None, instructions: vec![bid().instructions()[0]; 100] }
+}
+
+/// Its leader checks signatures so slowly that a burst of 1,200 batches overloads it.
+async fn slow_venue(version: Version) -> Group {
+    let venue = venue(version).await;
+    let delay = Duration::from_millis(10)..Duration::from_millis(11);
+    venue.seats[venue.leader().await].machine.set_job_delay(delay);
+    venue
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_signs_that_a_shed_order_never_runs_but_not_if_a_copy_has_run() {
+    for version in [Version::V5, Version::V6] {
+        let mut venue = slow_venue(version).await;
+        let leader = venue.connect(venue.leader().await).await;
+        let send = async |signed: &Signed| {
+            let (signed, encoding) = (signed.clone(), Encoding::Borsh);
+            match leader.call(&Request::SubmitForSignature { signed, encoding }).await {
+                Some(Response::SignedAnswer(it)) => Some(decode::<Receipt>(&it.body).unwrap()),
+                Some(Response::Refused(Refusal::Overloaded)) => None,
+                other => panic!("{other:?}"),
+            }
+        };
+        let ran = call(&venue, 0, bids()).await;
+        let first = send(&ran).await.unwrap();
+        let flood = join_all((1..=1_200).map(|count| call(&venue, count, bids()))).await;
+        let copies = join_all((0..200).map(async |millis| {
+            pass(millis).await;
+            send(&ran).await
+        }));
+        let (answers, copies) = tokio::join!(join_all(flood.iter().map(send)), copies);
+        assert!(copies.contains(&None) && copies.iter().flatten().all(|it| *it == first));
+
+        let is_final = |it: &Option<Receipt>| it.as_ref().is_some_and(Receipt::is_of_shed);
+        let shed = Vec::from_iter(flood.iter().zip(&answers).filter(|(_, it)| is_final(it)));
+        if version == Version::V5 {
+            assert!(shed.is_empty() && answers.contains(&None));
+            continue;
+        }
+        assert!(shed.len() > 500 && !answers.contains(&None), "{}", shed.len());
+        let old_leader = venue.leader().await;
+        venue.seats[old_leader].kill();
+        let late = shed.iter().step_by(50).map(|(order, _)| venue.client.submit((*order).clone()));
+        for receipt in join_all(late).await {
+            assert_eq!(receipt.unwrap().outcome, Err(Refusal::Overloaded));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_through_a_gateway_is_refused_for_good_with_no_barrier() {
+    let venue = slow_venue(Version::CURRENT).await;
+    let (_machine, gateway) = start_gateway(&venue).await;
+    let options = client::Options { gateway: Some(gateway), ..Default::default() };
+    let deployment = venue.seats[0].config.deployment.clone();
+    let client = Client::with_options(venue.host.clone(), deployment, options);
+    let handles = [(); 12].map(|()| client.venue().separate());
+    let (key, began) = (alice(), tokio::time::Instant::now());
+    let calls = handles.iter().cycle().take(1_200).map(|it| it.execute(&key, bids()));
+    let answers = join_all(calls).await;
+    let is_shed = |it: &&_| matches!(it, Err(client::Error::Refused(Refusal::Overloaded)));
+    let shed = answers.iter().filter(is_shed).count();
+    assert!(shed > 500 && shed + answers.iter().flatten().count() == answers.len(), "{shed}");
+    assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+    let records = venue.records().await;
+    let mut logged = records.iter().flat_map(|it| &it.block.commands);
+    assert!(!logged.any(|it| it.command.action.is_barrier()));
 }
 
 #[tokio::test(start_paused = true)]
