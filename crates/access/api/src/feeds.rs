@@ -233,17 +233,17 @@ impl Socket {
 
     /// A step is turned into JSON once, and each reader's own two fields go in front.
     async fn publish(&mut self, (id, item): (u64, Result<Item, Refusal>)) -> Result<(), Error> {
-        let admitted = match item {
+        let admitted = match &item {
             Ok(Item::Marks) => return self.publish_marks().await,
             Ok(Item::Step((sequence, step))) => {
-                self.permit.room_for(step.text(render).len()).map(|room| (room, sequence, step))
+                step.text(render).and_then(|it| Ok((self.permit.room_for(it.len())?, sequence, it)))
             }
-            Err(refusal) => Err(refusal),
+            Err(refusal) => Err(refusal.clone()),
         };
         match admitted {
-            Ok((_room, sequence, step)) => {
+            Ok((_room, sequence, text)) => {
                 let own = format!(r#"{{"id":{id},"sequence":{sequence},"#);
-                websocket::feed_text(&mut self.socket, own, &step.text(render)[1..]).await
+                websocket::feed_text(&mut self.socket, own, &text[1..]).await
             }
             Err(refusal) => {
                 self.subscriptions.remove(id);

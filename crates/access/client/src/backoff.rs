@@ -18,8 +18,12 @@ impl Backoff {
     }
 
     pub async fn pause(&mut self, random: &Random) {
+        tokio::time::sleep(self.next(random)).await;
+    }
+
+    pub(crate) fn next(&mut self, random: &Random) -> Duration {
         self.0 = (self.0 * 2).clamp(PAUSE_MIN, PAUSE_MAX);
         let micros = self.0.as_micros() as u64;
-        tokio::time::sleep(Duration::from_micros(random.range(micros / 2..micros))).await;
+        Duration::from_micros(random.range(micros / 2..micros))
     }
 }

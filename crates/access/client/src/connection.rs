@@ -18,7 +18,9 @@ use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, ServerInfo, Stamp, decode, encode};
 
-use crate::driver::{Activity, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber};
+use crate::driver::{
+    Activity, Body, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber,
+};
 
 /// How long connecting, TLS and the greeting may take together.
 const OPENING_MAX: Duration = Duration::from_secs(4);
@@ -222,6 +224,24 @@ impl Connection {
         subscription
     }
 
+    /// Asks for a feed whose items go to `responses` undecoded, and returns the call's id.
+    pub(crate) fn subscribe_encoded(
+        &self,
+        tag: u64,
+        request: &Request,
+        responses: mpsc::Sender<Delivery>,
+    ) -> u64 {
+        let (id, overflow) = (self.new_id(), Overflow::Wait);
+        let subscriber =
+            Subscriber { tag, responses, is_feed: true, wants_encoded: true, overflow };
+        self.send(Outgoing::Subscribe(id, encode(request).into(), subscriber));
+        id
+    }
+
+    pub(crate) fn unsubscribe(&self, call: u64) {
+        self.send(Outgoing::Unsubscribe(call));
+    }
+
     /// Ends the connection for all its users.
     pub fn close(&self) {
         self.0.shared.closed.cancel();
@@ -278,7 +298,7 @@ impl Connection {
         self.0.shared.is_drained.load(Ordering::Relaxed)
     }
 
-    fn new_id(&self) -> u64 {
+    pub(crate) fn new_id(&self) -> u64 {
         self.0.next_id.fetch_add(1, Ordering::AcqRel)
     }
 
@@ -305,14 +325,14 @@ impl Subscription {
     pub async fn next(&mut self) -> Option<(u64, Response)> {
         let Delivery { mark, response } = self.responses.recv().await?;
         self.pass(mark);
+        let (tag, Body::Decoded(response)) = response? else { unreachable!("it asked for none") };
         // A restore takes blocks back, and a gateway's snapshot may be older than its last mark.
-        if let Some((_, response)) = &response
-            && let Response::Snapshot { at, .. } = **response
+        if let Response::Snapshot { at, .. } = *response
             && at.number < self.read_through.sent_through
         {
             (self.read_through, self.marked_from) = (Mark::default(), self.connection.new_id());
         }
-        response.map(|(tag, response)| (tag, *response))
+        Some((tag, *response))
     }
 
     /// A later mark is lower while other feeds on the connection are starting.
@@ -345,7 +365,8 @@ impl Subscription {
             self.connection.new_id(),
             matches!(request, Request::Subscribe { .. } | Request::Resume { .. }),
         );
-        let subscriber = Subscriber { tag, responses, is_feed, overflow: self.overflow };
+        let subscriber =
+            Subscriber { tag, responses, is_feed, wants_encoded: false, overflow: self.overflow };
         self.connection.send(Outgoing::Subscribe(id, encode(request).into(), subscriber));
         self.ids.push(id);
         self.marked_from = self.connection.new_id();
@@ -362,7 +383,7 @@ impl Drop for Subscription {
             return;
         }
         for id in &self.ids {
-            self.connection.send(Outgoing::Unsubscribe(*id));
+            self.connection.unsubscribe(*id);
         }
     }
 }

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use wire::stream::{Answer, FeedMark, Request, Response};
 use wire::{LastAnswer, Refusal, Stamp, decode, encode};
 
-use crate::{Map, Overflow};
+use crate::{Heading, Map, Overflow};
 
 /// A server that says nothing for this long is asked for its status.
 const PING_AFTER: Duration = Duration::from_secs(3);
@@ -97,13 +97,20 @@ pub(crate) struct Delivery {
     /// The last mark that came before it.
     pub mark: Mark,
     /// A response and the tag of the request that it answers, or `None` at the connection's end.
-    pub response: Option<(u64, Box<Response>)>,
+    pub response: Option<(u64, Body)>,
+}
+
+pub(crate) enum Body {
+    Decoded(Box<Response>),
+    /// A snapshot or an update, for a subscriber that passes them on.
+    Encoded(Box<[u8]>),
 }
 
 pub(crate) struct Subscriber {
     pub tag: u64,
     pub responses: mpsc::Sender<Delivery>,
     pub is_feed: bool,
+    pub wants_encoded: bool,
     pub overflow: Overflow,
 }
 
@@ -283,40 +290,55 @@ impl Driver {
     async fn receive_ready(&mut self, first: Bytes) -> io::Result<()> {
         let mut next = Some(first);
         while let Some(frame) = next {
-            let Answer { id, mut response } = decode(&frame).map_err(io::Error::other)?;
-            if let Response::SignedReceipt(abridged) = response {
-                let whole =
-                    self.last_signed.complete(abridged).ok_or(io::ErrorKind::InvalidData)?;
-                response = Response::SignedAnswer(whole);
-            }
-            self.progress += u64::from(!matches!(
-                response,
-                Response::Refused(_) | Response::Status(_) | Response::Mark(_)
-            ));
-            match response {
-                Response::Mark(FeedMark { sent_through, newest, .. }) => {
-                    self.mark = Mark { call: id, sent_through, newest };
-                    self.newest = self.newest.max(newest);
-                }
-                Response::View { at, .. }
-                | Response::Snapshot { at, .. }
-                | Response::Update { at, .. } => self.newest = self.newest.max(at.stamp),
-                _ => {}
-            }
-            match self.calls.remove(&id) {
-                Some(answer) => drop(answer.send(response)),
-                None => self.publish(id, response).await,
+            match self.encoded_item(&frame) {
+                Some((id, body)) => self.publish(id, body).await,
+                None => self.receive(decode(&frame).map_err(io::Error::other)?).await?,
             }
             next = self.reader.buffered()?;
         }
         Ok(())
     }
 
-    async fn publish(&mut self, id: u64, response: Response) {
+    /// The call's id and the item, if `frame` has one that is to be passed on as it is.
+    fn encoded_item(&mut self, frame: &[u8]) -> Option<(u64, Body)> {
+        let (id, response) = frame.split_first_chunk()?;
+        let (id, heading) = (u64::from_le_bytes(*id), Heading::of(response)?);
+        self.subscribers.get(&id).filter(|it| it.wants_encoded)?;
+        (self.progress, self.newest) = (self.progress + 1, self.newest.max(heading.at.stamp));
+        Some((id, Body::Encoded(response.into())))
+    }
+
+    async fn receive(&mut self, Answer { id, mut response }: Answer) -> io::Result<()> {
+        if let Response::SignedReceipt(abridged) = response {
+            let whole = self.last_signed.complete(abridged).ok_or(io::ErrorKind::InvalidData)?;
+            response = Response::SignedAnswer(whole);
+        }
+        self.progress += u64::from(!matches!(
+            response,
+            Response::Refused(_) | Response::Status(_) | Response::Mark(_)
+        ));
+        match response {
+            Response::Mark(FeedMark { sent_through, newest, .. }) => {
+                self.mark = Mark { call: id, sent_through, newest };
+                self.newest = self.newest.max(newest);
+            }
+            Response::View { at, .. }
+            | Response::Snapshot { at, .. }
+            | Response::Update { at, .. } => self.newest = self.newest.max(at.stamp),
+            _ => {}
+        }
+        match self.calls.remove(&id) {
+            Some(answer) => drop(answer.send(response)),
+            None => self.publish(id, Body::Decoded(response.into())).await,
+        }
+        Ok(())
+    }
+
+    async fn publish(&mut self, id: u64, body: Body) {
         let Some(Subscriber { tag, responses, overflow, .. }) = self.subscribers.get(&id) else {
             return;
         };
-        let delivery = Delivery { mark: self.mark, response: Some((*tag, Box::new(response))) };
+        let delivery = Delivery { mark: self.mark, response: Some((*tag, body)) };
         // With `send`, Tokio would end the turn after 128, which on a busy thread is fewer than arrive.
         let taken = match (responses.try_send(delivery), overflow) {
             (Err(TrySendError::Full(delivery)), Overflow::Wait) => {

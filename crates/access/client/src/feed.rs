@@ -3,6 +3,7 @@
 //! A reader never misses an update unawares: each follows the last, or a new snapshot comes first.
 //! They resume from their connection's last mark, so even quiet ones move without a snapshot.
 
+use borsh::BorshDeserialize;
 use wire::stream::{Request, Response, Resume};
 use wire::{BlockInfo, Event, Stamp, Topic, View};
 
@@ -19,10 +20,25 @@ pub enum FeedItem {
     Update { sequence: u64, at: BlockInfo, events: Vec<Event> },
 }
 
-impl FeedItem {
-    fn position(&self) -> Resume {
-        let (Self::Snapshot { sequence, at, .. } | Self::Update { sequence, at, .. }) = self;
-        Resume::after(*sequence, *at)
+/// What a snapshot or an update begins with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Heading {
+    pub is_snapshot: bool,
+    pub sequence: u64,
+    pub at: BlockInfo,
+}
+
+impl Heading {
+    /// Reads it from an encoded [`Response`], if that is either.
+    pub fn of(mut response: &[u8]) -> Option<Self> {
+        const SNAPSHOT: u8 = 4;
+        const UPDATE: u8 = 5;
+        let (variant @ (SNAPSHOT | UPDATE), sequence, at) =
+            BorshDeserialize::deserialize(&mut response).ok()?
+        else {
+            return None;
+        };
+        Some(Self { is_snapshot: variant == SNAPSHOT, sequence, at })
     }
 }
 
@@ -43,9 +59,8 @@ pub(crate) struct Place {
 }
 
 /// What a response means to a reader.
-#[expect(clippy::large_enum_variant, reason = "nearly every step is an item, and none is stored")]
-pub(crate) enum Step {
-    Item(FeedItem),
+pub(crate) enum Step<T> {
+    Item(T),
     /// Updates were lost, so the next item must be a snapshot.
     Gap,
     /// It is a snapshot from before the last item.
@@ -78,7 +93,7 @@ impl Place {
 
     /// Moves up to a mark that came after all that has been read. A feed that has yet to start holds
     /// the mark at or below the block that it asked for, so this never vouches for an undone block.
-    fn pass(&mut self, Mark { sent_through, newest, .. }: Mark) {
+    pub fn pass(&mut self, Mark { sent_through, newest, .. }: Mark) {
         if let Some(last) = self.position.as_mut().filter(|it| it.block < sent_through) {
             (last.block, last.stamp) = (sent_through, Some(newest));
         }
@@ -94,23 +109,35 @@ impl Place {
     }
 
     /// Moves past `response`.
-    pub fn advance(&mut self, response: Response) -> Result<Step> {
-        let item = match response {
-            Response::Snapshot { at, .. } if self.is_past(at) => return Ok(Step::Behind),
-            Response::Snapshot { sequence, at, view } => FeedItem::Snapshot { sequence, at, view },
+    pub fn advance(&mut self, response: Response) -> Result<Step<FeedItem>> {
+        let (is_snapshot, sequence, at, item) = match response {
+            Response::Snapshot { sequence, at, view } => {
+                (true, sequence, at, FeedItem::Snapshot { sequence, at, view })
+            }
             Response::Update { sequence, at, events } => {
-                if self.position.take().and_then(|it| it.sequence.checked_add(1)) != Some(sequence)
-                {
-                    return Ok(Step::Gap);
-                }
-                FeedItem::Update { sequence, at, events }
+                (false, sequence, at, FeedItem::Update { sequence, at, events })
             }
             Response::Refused(refusal) => return Err(refusal.into()),
             _ => return Err(Error::Protocol { expected: "a snapshot or an update" }),
         };
-        let (FeedItem::Snapshot { at, .. } | FeedItem::Update { at, .. }) = item;
-        (self.position, self.shown) = (Some(item.position()), Some(at));
-        Ok(Step::Item(item))
+        Ok(match self.follow(Heading { is_snapshot, sequence, at }) {
+            Step::Item(()) => Step::Item(item),
+            Step::Gap => Step::Gap,
+            Step::Behind => Step::Behind,
+        })
+    }
+
+    /// Moves past a snapshot or an update, if it is the next.
+    pub fn follow(&mut self, Heading { is_snapshot, sequence, at }: Heading) -> Step<()> {
+        if is_snapshot && self.is_past(at) {
+            return Step::Behind;
+        }
+        let next = self.position.take().and_then(|it| it.sequence.checked_add(1));
+        if !is_snapshot && next != Some(sequence) {
+            return Step::Gap;
+        }
+        (self.position, self.shown) = (Some(Resume::after(sequence, at)), Some(at));
+        Step::Item(())
     }
 }
 
@@ -146,4 +173,20 @@ impl Feed {
     pub fn ask_for_mark(&self) {
         self.source.subscription.iter().for_each(|it| it.connection().ask_for_mark());
     }
+}
+
+#[test]
+fn a_heading_is_read_from_a_snapshot_or_an_update_and_from_nothing_else() {
+    let (sequence, at) = (7, BlockInfo { number: 9, stamp: Stamp(3), ..BlockInfo::default() });
+    let view = View::Margin(Default::default());
+    let responses = [
+        Response::Snapshot { sequence, at, view: view.clone() },
+        Response::Update { sequence, at, events: vec![] },
+        Response::View { at, view },
+    ];
+    let heading = |is_snapshot| Some(Heading { is_snapshot, sequence, at });
+    assert_eq!(
+        responses.map(|it| Heading::of(&it.into_bytes())),
+        [heading(true), heading(false), None]
+    );
 }

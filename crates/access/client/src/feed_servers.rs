@@ -24,7 +24,9 @@ const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
 const REST_MIN: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(16);
 /// A server is left once it has been found behind the replicas this many times in a row.
-const STRIKES_MAX: u32 = 2;
+const STRIKES_MAX: usize = 2;
+/// It takes once more for each so many feeds, since moving those costs about as long as a strike lasts.
+const FEEDS_PER_STRIKE: usize = 16_000;
 const STRIKE_GAP: Duration = Duration::from_millis(50);
 
 pub(crate) struct FeedServers<'a> {
@@ -100,7 +102,7 @@ impl<'a> FeedServers<'a> {
         let (began, mut strikes, mut is_suspect) = (Instant::now(), 0, true);
         // From a block's stamp to its mark's arrival, with an unknown offset between two clocks.
         let mut least_delay = i128::MAX;
-        while strikes < STRIKES_MAX {
+        while strikes < STRIKES_MAX + connection.activity().feeds / FEEDS_PER_STRIKE {
             if is_suspect {
                 self.finder.survey();
             }

@@ -37,6 +37,10 @@ const CALM_GAP: Duration = Duration::from_secs(10);
 
 /// How often a gateway is asked how far its feeds have come. It learns that no oftener itself.
 const GATEWAY_MARK_GAP: Duration = Duration::from_secs(1);
+/// A connection with a trader's few feeds waits this much longer, since a crowd's marks are most of a
+/// gateway's packets. It then needs no ping, and leaves a silent gateway within the 10 s that can be replayed.
+const GATEWAY_MARK_PAUSE: Duration = Duration::from_millis(1_500);
+const FEW_FEEDS: usize = 4;
 /// A connection to a gateway is replaced once a mark has waited this many gaps behind other answers.
 const GATEWAY_BACKLOG_GAPS_MAX: u32 = 3;
 /// How often a gateway's connection is checked for calls that get no answer.
@@ -318,12 +322,16 @@ impl State {
 /// backlog, and behind a load balancer it may reach another gateway.
 async fn mark_until_backlogged(connection: &Connection) {
     loop {
-        sleep(GATEWAY_MARK_GAP).await;
+        let has_few = (1..=FEW_FEEDS).contains(&connection.activity().feeds);
+        sleep(GATEWAY_MARK_GAP + GATEWAY_MARK_PAUSE * has_few.into()).await;
         let Activity { feeds: 1.., mut progress, .. } = connection.activity() else { continue };
         let (mut mark, mut late_gaps) = (pin!(connection.call(&Request::Mark)), 0);
         while timeout(GATEWAY_MARK_GAP, &mut mark).await.is_err() {
             // One large snapshot is no backlog, and a new connection would only start it again.
             let before = std::mem::replace(&mut progress, connection.activity().progress);
+            if progress == before {
+                connection.probe_within(GATEWAY_SILENCE_MAX);
+            }
             late_gaps += u32::from(progress != before && connection.is_drained());
             if late_gaps == GATEWAY_BACKLOG_GAPS_MAX {
                 return tracing::warn!("the gateway's feeds run late, so this client reconnects");

@@ -16,7 +16,7 @@ const SILENCES_BEFORE_DETOUR: u32 = 2;
 /// How long a follower stands in for it.
 const DETOUR_TIME: Duration = Duration::from_secs(30);
 /// How long a server whose snapshot was too old has to catch up, before it is asked again.
-const CATCH_UP_TIME: Duration = Duration::from_millis(250);
+pub(crate) const CATCH_UP_TIME: Duration = Duration::from_millis(250);
 
 /// A subscription that reconnects and resumes by itself, for as long as it is read.
 pub(crate) struct Resumable {

@@ -103,7 +103,9 @@ impl Gateway {
         let protocol = &leaders.deployment().protocol;
         let upstreams = (leaders.ledgers().iter().zip(followers.ledgers()))
             .map(|(leader, follower)| {
-                Arc::new(Upstream::new(leader, follower, protocol, metrics.clone()))
+                Arc::new_cyclic(|it| {
+                    Upstream::new(leader, follower, protocol, metrics.clone(), it.clone())
+                })
             })
             .collect();
         let (surveys, places) = (Recent::new(SURVEY_KEPT), Places::new(connections_max));

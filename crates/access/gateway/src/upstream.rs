@@ -3,7 +3,7 @@
 //! Only commands whose signatures are good go upstream, so no client can make the leader suspect
 //! the connection that it shares with others.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use admission::shedding::Shedding;
@@ -72,6 +72,7 @@ impl Upstream {
         follower: &Ledger,
         protocol: &Protocol,
         metrics: Arc<Metrics>,
+        this: Weak<Self>,
     ) -> Self {
         let (pulses, pulse) = watch::channel(None);
         let executed = of_ledger(&metrics.executed, leader.name());
@@ -81,7 +82,7 @@ impl Upstream {
             survivor: follower.survivor(),
             prover: Prover::new(follower),
             listed_orders: Turns::new(LISTED_ORDERS_MAX),
-            topics: Topics::new(follower),
+            topics: Topics::new(follower, this),
             lanes: Lanes::default(),
             shedding: Arc::default(),
             quota: Quota::new(),

@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use client::At;
+use client::{At, EncodedItem, Heading};
 use tokio::time::Instant;
 use wire::stream::{Response, Resume};
 use wire::{BlockInfo, Event, Refusal, Stamp, View};
@@ -22,27 +21,31 @@ pub struct Step {
     arrived: Instant,
     encoded: Box<[u8]>,
     /// Its text, which is made when a reader first needs it.
-    text: OnceLock<Box<str>>,
+    text: OnceLock<Option<Box<str>>>,
 }
 
 impl Step {
-    fn new(at: BlockInfo, response: Response) -> Arc<Self> {
-        Arc::new(Self {
-            block: at.number,
-            stamp: at.stamp,
-            is_snapshot: matches!(response, Response::Snapshot { .. }),
-            arrived: Instant::now(),
-            encoded: response.into_bytes().into(),
-            text: OnceLock::new(),
-        })
+    pub(super) fn new(
+        EncodedItem { heading, response }: EncodedItem,
+        arrived: Instant,
+    ) -> Arc<Self> {
+        let (Heading { is_snapshot, at, .. }, text) = (heading, OnceLock::new());
+        let (block, stamp) = (at.number, at.stamp);
+        Arc::new(Self { block, stamp, is_snapshot, arrived, encoded: response, text })
+    }
+
+    fn encode(response: Response) -> Arc<Self> {
+        let response = response.into_bytes().into_boxed_slice();
+        let heading = Heading::of(&response).expect("it is a snapshot or an update");
+        Self::new(EncodedItem { heading, response }, Instant::now())
     }
 
     pub(super) fn update(at: BlockInfo, events: Vec<Event>) -> Arc<Self> {
-        Self::new(at, Response::Update { sequence: 0, at, events })
+        Self::encode(Response::Update { sequence: 0, at, events })
     }
 
     pub(super) fn snapshot(At { at, value }: At<View>) -> Arc<Self> {
-        Self::new(at, Response::Snapshot { sequence: 0, at, view: value })
+        Self::encode(Response::Snapshot { sequence: 0, at, view: value })
     }
 
     /// Where a reader is after this step, which it numbered `sequence`.
@@ -62,9 +65,12 @@ impl Step {
         self.is_snapshot
     }
 
-    /// This step as `render` writes it. Only the first reader pays for that.
-    pub fn text(&self, render: impl FnOnce(Response) -> String) -> &str {
-        self.text.get_or_init(|| render(self.response()).into())
+    /// This step as `render` writes it. Only the first reader pays for that, and for decoding it.
+    pub fn text(&self, render: impl FnOnce(Response) -> String) -> Result<&str, Refusal> {
+        let text =
+            self.text.get_or_init(|| Some(render(Response::read(&self.encoded).ok()?).into()));
+        text.as_deref()
+            .ok_or_else(|| Refusal::unavailable("this gateway cannot read the feed; upgrade it"))
     }
 
     /// Appends the [`Response`] that has this `sequence`.
@@ -72,10 +78,6 @@ impl Step {
         let start = out.len();
         out.extend_from_slice(&self.encoded);
         out[start..][SEQUENCE].copy_from_slice(&sequence.to_le_bytes());
-    }
-
-    fn response(&self) -> Response {
-        Response::read(&self.encoded).expect("it was encoded here")
     }
 }
 
@@ -109,16 +111,6 @@ impl Log {
         self.floor.is_some_and(|floor| {
             floor.block <= place.block && !place.is_before(floor.stamp.unwrap_or_default())
         })
-    }
-
-    /// How long to wait for another update before trimming. Each one that comes trims too, so a
-    /// topic that has gone quiet needs only one trim, when all that it holds has grown old.
-    pub fn trim_after(&self) -> Duration {
-        match (&self.snapshot, self.updates.is_empty()) {
-            (Some(_), _) => SNAPSHOT_KEPT,
-            (None, false) => UPDATES_KEPT,
-            (None, true) => Duration::MAX,
-        }
     }
 
     /// What follows for a reader that has seen everything up to `after`, or nothing.
@@ -216,6 +208,9 @@ impl Log {
             self.bytes -= oldest.encoded.len();
             (self.floor, self.snapshot) = (Some(oldest.place(0)), None);
         }
+        if self.updates.is_empty() {
+            self.updates.shrink_to_fit();
+        }
         self.snapshot.take_if(|snapshot| now - snapshot.arrived >= SNAPSHOT_KEPT);
     }
 }
@@ -241,7 +236,7 @@ mod tests {
     fn log_of(blocks: &[u64], events: usize) -> Log {
         let mut log = Log::default();
         log.restart(Step::snapshot(At { at: at(10), value: View::Margin(Margin::default()) }));
-        blocks.iter().for_each(|block| log.push(Step::new(at(*block), update(0, *block, events))));
+        blocks.iter().for_each(|block| log.push(Step::encode(update(0, *block, events))));
         log
     }
 
@@ -268,12 +263,10 @@ mod tests {
         assert_eq!([10, 12].map(|after| next(&too_much, Some(after))), ["ask", "update 15"]);
 
         let mut too_old = log_of(&[12, 15], 1);
-        for wait in [SNAPSHOT_KEPT, UPDATES_KEPT] {
-            assert_eq!(too_old.trim_after(), wait);
-            tokio::time::advance(wait).await;
-            too_old.trim(Instant::now());
-        }
-        assert_eq!(too_old.trim_after(), Duration::MAX);
+        too_old.trim(Instant::now() + SNAPSHOT_KEPT);
+        assert_eq!([None, Some(12)].map(|after| next(&too_old, after)), ["ask", "update 15"]);
+        too_old.trim(Instant::now() + UPDATES_KEPT);
+        assert_eq!(too_old.updates.capacity(), 0);
         assert_eq!([12, 15].map(|after| next(&too_old, Some(after))), ["ask", "wait"]);
     }
 
@@ -304,11 +297,19 @@ mod tests {
     #[tokio::test]
     async fn a_replay_is_put_in_once_it_has_reached_the_log() {
         let (mut log, place) = (log_of(&[12], 1), |block| Resume::after(0, at(block)));
-        let replayed = [7, 10, 12].map(|block| Step::new(at(block), update(0, block, 1)));
+        let replayed = [7, 10, 12].map(|block| Step::encode(update(0, block, 1)));
         assert!(!log.extend_back(place(5), &replayed[..1], place(7)));
         assert!(log.extend_back(place(5), &replayed, place(12)));
         let expected = ["snapshot 10", "update 7", "update 10", "update 12", "wait"];
         assert_eq!([4, 5, 7, 10, 12].map(|after| next(&log, Some(after))), expected);
+    }
+
+    #[tokio::test]
+    async fn a_step_that_cannot_be_decoded_has_no_text() {
+        let response = Box::from(&update(0, 3, 2).into_bytes()[..60]);
+        let heading = Heading::of(&response).unwrap();
+        let step = Step::new(EncodedItem { heading, response }, Instant::now());
+        assert_eq!(step.text(|_| String::new()).unwrap_err().code(), "unavailable");
     }
 
     #[tokio::test]
@@ -317,7 +318,7 @@ mod tests {
         let responses = |sequence| {
             [update(sequence, 3, 2), snapshot(sequence, View::Margin(Margin::default()))]
         };
-        let steps = responses(0).map(|response| Step::new(at(3), response));
+        let steps = responses(0).map(Step::encode);
         for sequence in [41, 42] {
             for (step, response) in steps.iter().zip(responses(sequence)) {
                 let mut out = vec![7];

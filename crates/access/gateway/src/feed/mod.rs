@@ -8,22 +8,23 @@
 
 mod catch_up;
 mod conflated;
+mod inlet;
 mod log;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use client::{At, FeedItem, Ledger};
 use futures::stream::{Stream, try_unfold};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
-use wire::stream::{Consistency, Resume};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+use wire::stream::Resume;
 use wire::{LedgerId, Protocol, Refusal, Stamp, Topic};
 
 pub use conflated::{Conflated, ConflatedReader};
+use inlet::{Call, Opening};
 pub use log::Step;
 use log::{Log, Next};
 
@@ -36,10 +37,8 @@ use crate::metrics::Counted;
 use crate::sharing::{Held, Live, Recent};
 use crate::subscriptions::Priority;
 
-/// How often a quiet topic looks at its follower's latest mark.
-const PROGRESS_GAP: Duration = Duration::from_secs(1);
-/// What a topic gets later than this does not count as heard. A mark may be two gaps old when it is read.
-const LATENESS_MAX: Duration = Duration::from_secs(3);
+/// A reader that has waited this long for a snapshot looks whether the ledger is silent, and asks again.
+const SNAPSHOT_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// How long a topic may go unheard. However long `stale_after` is, its readers must reach another
 /// gateway within the 10 s, or 20 paces, that replicas replay.
@@ -51,6 +50,9 @@ pub(crate) fn silence_max(protocol: &Protocol) -> Duration {
 /// One ledger's topics that have readers.
 pub(crate) struct Topics {
     source: Ledger,
+    inlet: mpsc::UnboundedSender<Call>,
+    /// How many have ever been opened.
+    opened: AtomicU64,
     shared: Live<Topic, Channel>,
     snapshots: Recent<Topic, Result<Arc<Step>, Refusal>>,
     room: Arc<Semaphore>,
@@ -58,7 +60,7 @@ pub(crate) struct Topics {
     conflated_turns: Arc<Semaphore>,
 }
 
-/// One subscription at the follower.
+/// One subscription at the feed server or follower.
 struct Channel {
     topic: Topic,
     log: watch::Sender<Log>,
@@ -67,8 +69,9 @@ struct Channel {
     /// Whether a silence would keep it. Not if one does already, or if it was opened during one,
     /// since topics that nobody reads could then use up the room.
     may_linger: AtomicBool,
-    _filling: AbortOnDropHandle<()>,
-    _room: (OwnedSemaphorePermit, Counted),
+    /// The task that fills its log, and its key there.
+    inlet: (mpsc::UnboundedSender<Call>, u64),
+    _counted: Counted,
 }
 
 /// One client's place in a topic.
@@ -105,9 +108,13 @@ enum Start {
 }
 
 impl Topics {
-    pub fn new(follower: &Ledger) -> Self {
+    pub fn new(follower: &Ledger, upstream: Weak<Upstream>) -> Self {
+        let (source, (inlet, calls)) = (follower.separate(), mpsc::unbounded_channel());
+        tokio::spawn(inlet::run(upstream, source.clone(), calls));
         Self {
-            source: follower.separate(),
+            source,
+            inlet,
+            opened: AtomicU64::default(),
             shared: Live::default(),
             snapshots: Recent::new(SNAPSHOT_KEPT),
             room: Arc::new(Semaphore::new(TOPICS_MAX)),
@@ -143,85 +150,20 @@ impl Upstream {
         })
     }
 
-    fn open(self: &Arc<Self>, topic: Topic, after: Option<Resume>) -> Result<Channel, Refusal> {
-        let room = self.topics.room.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
-        let log = watch::Sender::new(Log::default());
-        let filling = tokio::spawn(self.clone().fill(topic, after, log.clone()));
+    fn open(&self, topic: Topic, after: Option<Resume>) -> Result<Channel, Refusal> {
+        let Topics { room, inlet, opened, .. } = &self.topics;
+        let room = room.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
+        let (log, key) =
+            (watch::Sender::new(Log::default()), opened.fetch_add(1, Ordering::Relaxed));
+        _ = inlet.send(Call::Open(key, Opening { topic, after, log: log.clone(), room }));
         Ok(Channel {
             topic,
             log,
             behind: Mutex::default(),
             may_linger: self.require_heard().is_ok().into(),
-            _filling: AbortOnDropHandle::new(filling),
-            _room: (room, Counted::new(&self.metrics.topics)),
+            inlet: (inlet.clone(), key),
+            _counted: Counted::new(&self.metrics.topics),
         })
-    }
-
-    async fn fill(
-        self: Arc<Self>,
-        topic: Topic,
-        mut after: Option<Resume>,
-        log: watch::Sender<Log>,
-    ) {
-        log.send_if_modified(|log| log.mark(None, self.require_heard().err()));
-        if let Some(after) = &mut after {
-            if timeout(self.silence_max, Box::pin(self.status())).await.is_err() {
-                log.send_if_modified(|log| log.mark(None, Some(self.silent())));
-            }
-            // A resumed feed has no snapshot, which is what would say that its market is unknown.
-            if matches!(topic, Topic::Book { .. } | Topic::Trades { .. })
-                && let Ok(Err(refusal @ Refusal::UnknownMarket { .. })) =
-                    timeout(PROGRESS_GAP, Box::pin(self.snapshot(topic))).await
-            {
-                return log.send_modify(|log| log.end(refusal));
-            }
-            // One client that names a place far ahead must not silence the topic for the rest.
-            let newest = Box::pin(self.status()).await.executed;
-            (after.sequence, after.block) = (0, after.block.min(newest.number));
-            after.stamp = after.stamp.min(Some(newest.stamp));
-            log.send_modify(|log| log.start_after(*after));
-        }
-        let mut feed = self.topics.source.resume_feed(topic, after);
-        let (mut newest, mut heard_at) = (None, Instant::now());
-        loop {
-            let wait = log.borrow().trim_after().min(PROGRESS_GAP);
-            let (step, stamp) = match timeout(wait, feed.next()).await {
-                Ok(Ok(FeedItem::Snapshot { at, view, .. })) => {
-                    (Some(Step::snapshot(At { at, value: view })), Some(at.stamp))
-                }
-                Ok(Ok(FeedItem::Update { at, events, .. })) => {
-                    (Some(Step::update(at, events)), Some(at.stamp))
-                }
-                Ok(Err(error)) => return log.send_modify(|log| log.end(error.into_refusal())),
-                Err(_) => {
-                    let marked = feed.check_progress();
-                    let is_news = newest.is_some() && marked > newest;
-                    newest = newest.max(marked);
-                    (None, marked.filter(|_| is_news))
-                }
-            };
-            let now = Instant::now();
-            if stamp.is_some_and(|stamp| !self.is_late(stamp)) {
-                heard_at = now;
-            }
-            let silence = (now - heard_at >= self.feed_silence_max).then(|| self.silent());
-            log.send_if_modified(|log| match step {
-                Some(step) => {
-                    log.add(step, silence);
-                    true
-                }
-                None => {
-                    log.trim(now);
-                    log.mark(feed.position(), silence)
-                }
-            });
-        }
-    }
-
-    /// Whether the ledger is known to be well past `stamp`. Its status comes on another connection,
-    /// so it waits behind no feed.
-    fn is_late(&self, stamp: Stamp) -> bool {
-        self.newest().is_some_and(|it| Duration::from(it.stamp.since(stamp)) > LATENESS_MAX)
     }
 
     /// Whether the ledger has got as far as `block`. It may have been there before a restore.
@@ -236,11 +178,28 @@ impl Upstream {
         Ok(true)
     }
 
+    /// For a reader of a topic that is already open. It comes from the feeds' own server, and so from an
+    /// observer if there is one.
     async fn snapshot(self: &Arc<Self>, topic: Topic) -> Result<Arc<Step>, Refusal> {
-        let (upstream, query) = (self.clone(), topic.snapshot(self.leader.id()));
-        let ask =
-            async move { upstream.query(query, Consistency::Committed).await.map(Step::snapshot) };
+        let upstream = self.clone();
+        let ask = async move {
+            let _room = upstream.topics.room.try_acquire().map_err(|_| Refusal::Overloaded)?;
+            let mut feed = upstream.topics.source.feed(topic);
+            match timeout(SNAPSHOT_TIME_MAX, feed.next()).await {
+                Ok(Ok(FeedItem::Snapshot { at, view, .. })) => {
+                    Ok(Step::snapshot(At { at, value: view }))
+                }
+                Ok(Err(error)) => Err(error.into_refusal()),
+                _ => Err(upstream.silent()),
+            }
+        };
         self.topics.snapshots.get(topic, ask).await
+    }
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        _ = self.inlet.0.send(Call::Close(self.inlet.1));
     }
 }
 
