@@ -118,6 +118,7 @@ fn resume_all(hub: &mut Hub<Sink>, sink: &Sink, block: u64) -> (Duration, Durati
 
 fn main() {
     let (mut hub, sink) = (Hub::new(LedgerId::VENUE, Protocol::default()), Sink::default());
+    hub.track_activity();
     let (mut random, mut encoder) = (ChaCha8Rng::seed_from_u64(1), Encoder::default());
     let (mut encoding, mut sending, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
     for number in 1..=BLOCKS {

@@ -10,14 +10,15 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::stream::{BlockEvents, FeedMark, Resume};
-use wire::{BlockInfo, LedgerId, Protocol, Refusal, Topic};
+use wire::{BlockInfo, Height, LedgerId, Protocol, Refusal, Topic};
 
+use crate::activity::Activity;
 use crate::audience::{Audience, Subscriber};
 use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
 use crate::opening::{Snapshot, Ticket};
 use crate::replays::{FEED_WORK, Replayed, Replays, is_spent};
 use crate::slices::{SLICES, slice_of};
-use crate::{Answer, FeedId, Opening, Outlet, Question, Window};
+use crate::{Answer, FeedId, Opening, Outlet, Question, Window, is_old};
 
 pub struct Hub<O> {
     ledger: LedgerId,
@@ -31,6 +32,7 @@ pub struct Hub<O> {
     /// No map holds many topics, so none takes long to grow.
     slices: Vec<Slice<O>>,
     replays: Replays<O>,
+    activity: Option<Activity>,
     /// Those that start after the newest block here, by the block that they wait for.
     ahead: BTreeMap<(u64, Ticket), Ahead<O>>,
     /// While the ledger is being asked for its last block: those that were ahead before that.
@@ -44,6 +46,10 @@ pub struct Hub<O> {
     questions: Vec<(Question, O, OwnedSemaphorePermit)>,
     /// Connections that have ended, and still have feeds.
     closed: VecDeque<u64>,
+    /// Whether other servers are meant to have the feeds.
+    is_fallback: bool,
+    /// The height of the last block that found a feed here.
+    used_at: Option<Height>,
 }
 
 struct Feed<O> {
@@ -87,6 +93,7 @@ impl<O: Outlet> Hub<O> {
             starting: BTreeMap::new(),
             slices: (0..SLICES).map(slice).collect(),
             replays: Replays::default(),
+            activity: None,
             ahead: BTreeMap::new(),
             confirming: None,
             confirmed: 0,
@@ -94,7 +101,21 @@ impl<O: Outlet> Hub<O> {
             refilling: None,
             questions: vec![],
             closed: VecDeque::new(),
+            is_fallback: false,
+            used_at: None,
         }
+    }
+
+    /// From now on, a feed whose topic has been quiet starts with no replay. That costs a pass over
+    /// each block, which is not for a replica.
+    pub fn track_activity(&mut self) {
+        self.activity = Some(Activity::new());
+    }
+
+    /// A fallback keeps only the newest blocks while it has no feeds. One that resumes from before
+    /// those [needs](Needs::blocks_after) the rest again.
+    pub fn set_fallback(&mut self, is_fallback: bool) {
+        self.is_fallback = is_fallback;
     }
 
     /// The recent blocks. A new one shows here before any subscriber is sent it.
@@ -113,12 +134,19 @@ impl<O: Outlet> Hub<O> {
             self.clear(&Refusal::unavailable("this server has started again from another block"));
         }
         let replaying = !self.replays.is_idle();
-        self.window.send_modify(|window| window.push(block, &self.protocol, replaying));
-        if self.open.is_empty() {
-            return;
+        self.used_at.take_if(|it| is_old(*it, block.at.height, &self.protocol));
+        if !self.open.is_empty() {
+            self.used_at = Some(block.at.height);
         }
+        self.window.send_modify(|window| {
+            window.push(block, &self.protocol, replaying);
+            if self.is_fallback && self.used_at.is_none() {
+                window.trim(&self.protocol);
+            }
+        });
         let block = self.window.borrow().newest().expect("it was just pushed").clone();
-        if !block.updates.is_empty() {
+        self.activity.iter_mut().for_each(|it| it.note(&block));
+        if !self.open.is_empty() && !block.updates.is_empty() {
             (self.slices.iter_mut().enumerate()).for_each(|(at, it)| _ = it.live.send(&block, at));
         }
     }
@@ -127,6 +155,7 @@ impl<O: Outlet> Hub<O> {
     pub fn clear(&mut self, refusal: &Refusal) {
         self.end_all(refusal);
         self.window.send_replace(Window::default());
+        self.activity.iter_mut().for_each(Activity::start_again);
     }
 
     pub fn end_all(&mut self, refusal: &Refusal) {
@@ -292,7 +321,7 @@ impl<O: Outlet> Hub<O> {
                 let Opening { outlet, topic, turn, .. } = opening;
                 let check = Question::check(ticket, topic);
                 self.questions.extend(check.map(|it| (it, outlet.clone(), turn)));
-                self.replays.add(slice_of(&topic), topic, Subscriber { outlet, sequence, seen });
+                self.bring_up(topic, Subscriber { outlet, sequence, seen });
             }
             Some(_) if may_refill && !is_full => self.behind.push((ticket, opening)),
             _ => self.ask_for_snapshot(ticket, opening),
@@ -317,9 +346,19 @@ impl<O: Outlet> Hub<O> {
         let Feed { topic, outlet, .. } = &self.open[&ticket.id];
         outlet.send_encoded(|out| out.extend_from_slice(&snapshot.response));
         let subscriber = Subscriber { outlet: outlet.clone(), sequence, seen: at.number };
-        self.replays.add(slice_of(topic), *topic, subscriber);
         // Its position may be of no block, and so later than the snapshot.
         self.starting.insert(ticket.id, at.number);
+        self.bring_up(*topic, subscriber);
+    }
+
+    /// Has a feed sent what it lacks, and then go live.
+    fn bring_up(&mut self, topic: Topic, subscriber: Subscriber<O>) {
+        if self.activity.as_ref().is_some_and(|it| it.is_quiet_after(subscriber.seen, &topic)) {
+            self.starting.remove(&subscriber.outlet.id());
+            self.slices[slice_of(&topic)].live.add(topic, subscriber);
+        } else {
+            self.replays.add(slice_of(&topic), topic, subscriber);
+        }
     }
 
     fn go_live(&mut self, Replayed { subscribers, is_complete }: Replayed<O>) {

@@ -8,6 +8,7 @@
 //! between live blocks. One pass serves all that wait for a slice, so the more feeds move, the less each
 //! costs. See journal/feed-servers.md.
 
+mod activity;
 mod audience;
 mod hub;
 pub mod limits;

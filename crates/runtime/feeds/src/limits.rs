@@ -17,3 +17,9 @@ pub const REPLAY_TIME_MAX: Duration = Duration::from_secs(10);
 pub const REPLAY_PACES_MIN: u64 = 20;
 /// The most memory that those blocks may take, which is ten seconds of two million events each.
 pub const REPLAY_BYTES_MAX: usize = 2 << 30;
+
+/// A replica that has no feeds, and leaves them to feed servers, keeps only this long. A feed server
+/// takes a third of that to replace its sources.
+pub const SPARE_TIME: Duration = Duration::from_secs(1);
+/// It keeps this much even so, which spares a quiet ledger's feeds a wait for records.
+pub const SPARE_BYTES: usize = 16 << 20;

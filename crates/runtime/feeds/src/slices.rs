@@ -24,7 +24,7 @@ enum Name {
 }
 
 /// Sub-accounts begin with their parent's bytes, so all of a key counts.
-fn hash(topic: &Topic) -> u32 {
+pub fn hash(topic: &Topic) -> u32 {
     let mix =
         |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let of_key = |kind, key: &Key| {

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use wire::stream::BlockEvents;
 use wire::{Height, Protocol, Span};
 
-use crate::limits::{REPLAY_BYTES_MAX, REPLAY_PACES_MIN, REPLAY_TIME_MAX};
+use crate::limits::{REPLAY_BYTES_MAX, REPLAY_PACES_MIN, REPLAY_TIME_MAX, SPARE_BYTES, SPARE_TIME};
 
 /// Consecutive blocks.
 #[derive(Default)]
 pub struct Window {
     blocks: VecDeque<Arc<BlockEvents>>,
     bytes: usize,
-    /// Whether it has every block that it should. It has not just after a start.
+    /// Whether it has every block that it should. It has not just after a start, or once it is trimmed.
     is_full: bool,
 }
 
@@ -66,6 +66,20 @@ impl Window {
             self.is_full = true;
         }
         self.blocks.push_back(block.into());
+    }
+
+    /// Drops all but the spare blocks, and those from the oldest that a reader still holds.
+    pub(crate) fn trim(&mut self, protocol: &Protocol) {
+        let Some(newest) = self.newest().map(|it| it.at.height) else { return };
+        let age_max = Span::from(SPARE_TIME).max(protocol.span_of(2));
+        while self.bytes > SPARE_BYTES
+            && let Some(dropped) = self.blocks.pop_front_if(|it| {
+                protocol.span_of(it.at.height.until(newest)) > age_max && Arc::strong_count(it) == 1
+            })
+        {
+            self.bytes -= size(&dropped);
+            self.is_full = false;
+        }
     }
 
     /// Puts consecutive `blocks` in front, if one of them is the oldest that is here.
@@ -118,6 +132,18 @@ mod tests {
                 assert_eq!(window.replayable_after(&protocol), 999 - kept, "at {pace} ms");
                 assert_eq!(window.after(998 - kept).is_some(), replaying);
             }
+        }
+    }
+
+    #[test]
+    fn a_trim_leaves_a_second_or_a_few_megabytes_and_whatever_a_reader_has_yet_to_take() {
+        let protocol = Protocol::default();
+        for (bytes, held, oldest) in [(1, 0, 900), (4 << 20, 0, 990), (4 << 20, 950, 950)] {
+            let mut window = filled(&protocol, vec![0; bytes].into(), false);
+            let _reader = window.get(held).cloned();
+            window.trim(&protocol);
+            assert_eq!(window.oldest().unwrap().at.number, oldest);
+            assert_eq!(window.is_full(), oldest == 900);
         }
     }
 

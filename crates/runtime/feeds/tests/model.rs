@@ -99,6 +99,9 @@ impl World {
             room_taken: Rc::default(),
             updates: 0,
         };
+        if seed % 2 == 1 {
+            world.hub.track_activity();
+        }
         world.execute(0);
         world.catch_up();
         world
@@ -369,7 +372,7 @@ impl World {
 
 #[test]
 fn no_feed_has_a_gap_a_repeat_or_a_false_event() {
-    for seed in 0..20 {
+    for seed in 0..40 {
         println!("seed {seed}");
         let mut world = World::new(seed);
         for _ in 0..3 {
@@ -380,6 +383,19 @@ fn no_feed_has_a_gap_a_repeat_or_a_false_event() {
         world.hub.end_all(&Refusal::unavailable("the test is over"));
         assert_eq!(world.room_taken.get(), 0);
     }
+}
+
+#[test]
+fn only_a_feed_whose_topic_has_been_active_waits_for_a_replay() {
+    let mut world = World::new(1);
+    (0..3).for_each(|_| world.execute(40));
+    world.catch_up();
+    let from = Resume::after(0, world.ledger[0].0);
+    for (call, account) in [(0, account(200)), (1, account(0))] {
+        world.open_as((0, call), Topic::Account { account }, Some(from), true);
+        assert_eq!(world.hub.has_work(), call == 1);
+    }
+    world.settle();
 }
 
 #[test]

@@ -76,7 +76,8 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
     let metrics = Arc::new(Metrics::new());
     let snapshots = Snapshots::start(ledger, metrics.follower_snapshots.clone(), tasks);
     let (protocol, gauge) = (config.deployment.protocol, metrics.serving.feeds.clone());
-    let feeds = Feeds::new(snapshots, ledger.clone(), protocol, gauge);
+    let mut feeds = Feeds::new(snapshots, ledger.clone(), protocol, gauge);
+    feeds.hub.track_activity();
     let listening = Listening::new(&host, &config, &own.client_address, metrics.serving.clone());
     let (entrance, origin) = (feeds.entrance(), config.origin());
     let session = move |accepted| session::run(accepted, origin, number, entrance.clone());

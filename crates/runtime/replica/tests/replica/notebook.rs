@@ -38,7 +38,11 @@ pub fn send_ordinary(count: u64) -> Action {
 
 /// Makes an event that a history keeps.
 pub fn breach() -> Action {
-    Action::Extend { lien: LienId { ledger: LedgerId(1), serial: 0 }, life: Span(1) }
+    breaches(1)
+}
+
+pub fn breaches(count: u64) -> Action {
+    Action::Extend { lien: LienId { ledger: LedgerId(1), serial: 0 }, life: Span(count) }
 }
 
 pub fn counted(owner: Key, total: u64) -> Event {
@@ -151,8 +155,9 @@ impl Rules for Notebook {
                     context.events.push(Event::Claim { account, claim, change, amount });
                     continue;
                 }
-                Action::Extend { .. } => {
-                    context.events.push(Event::Breach { account: command.signer, figures: None });
+                Action::Extend { life, .. } => {
+                    let breach = Event::Breach { account: command.signer, figures: None };
+                    context.events.extend(std::iter::repeat_n(breach, life.0 as usize));
                     continue;
                 }
                 Action::FundPool { asset, amount } => {

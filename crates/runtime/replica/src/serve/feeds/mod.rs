@@ -28,6 +28,10 @@ use crate::connection::{Connection, Reply};
 const SILENT_TICKS_MAX: u32 = 4;
 /// The calls that are taken between two looks for a new block: about 0.1 ms of work.
 const CALLS_PER_TURN: usize = 128;
+/// A turn with this many calls is part of a crowd's arrival, and replays then get only one in so many.
+/// Each pass costs the same however few feeds it serves, so with equal turns a crowd would trickle in.
+const CROWD_CALLS: usize = 32;
+const CROWD_TURNS_PER_STEP: u32 = 8;
 
 /// What a hub's server knows of the ledger, apart from its blocks.
 pub trait Backend: Send + Sync {
@@ -107,6 +111,8 @@ pub struct Feeds {
     refilling: JoinSet<Vec<BlockEvents>>,
     ticks: Option<Interval>,
     silent_ticks: u32,
+    /// The turns since the hub's last step.
+    stepless_turns: u32,
     gauge: Gauge,
 }
 
@@ -133,6 +139,7 @@ impl Feeds {
             refilling,
             ticks,
             silent_ticks,
+            stepless_turns: 0,
             gauge,
         }
     }
@@ -178,7 +185,7 @@ impl Feeds {
             _ = self.calls.recv_many(&mut self.arrived, CALLS_PER_TURN) => {}
             () = std::future::ready(()), if self.hub.has_work() => {}
         }
-        let refusal = self.end_unless_live();
+        let (refusal, is_crowd) = (self.end_unless_live(), self.arrived.len() >= CROWD_CALLS);
         for call in self.arrived.drain(..) {
             match (call, &refusal) {
                 (Call::Open(Opening { outlet, .. }) | Call::Mark(outlet, _), Some(refusal)) => {
@@ -193,7 +200,11 @@ impl Feeds {
                 (Call::Closed(connection), _) => self.hub.close(connection),
             }
         }
-        self.hub.step();
+        self.stepless_turns += 1;
+        if !is_crowd || self.stepless_turns == CROWD_TURNS_PER_STEP {
+            self.stepless_turns = 0;
+            self.hub.step();
+        }
         self.meet_needs();
     }
 

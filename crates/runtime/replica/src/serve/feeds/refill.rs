@@ -1,4 +1,4 @@
-//! Fills a window backwards from the records, for feeds that resume from before their server started.
+//! Fills a window backwards from the records, for feeds that resume from before what their server has.
 
 use std::time::Duration;
 

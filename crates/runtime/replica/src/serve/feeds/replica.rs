@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
 use wire::stream::{BlockEvents, Response};
-use wire::{Refusal, Stamp};
+use wire::{LedgerServers, Refusal, Stamp};
 
 use super::{Backend, Entrance, Feeds};
 use crate::connection::Reply;
@@ -56,6 +56,11 @@ fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) {
         News::Block(block) => {
             let Executed { head, effects, .. } = &*block;
             let restored = head.restores.last().map_or(Stamp(0), |it| it.stamp);
+            if feeds.entrance.newest().is_none_or(|it| it.height < head.block.height) {
+                // Observers have the records from which the window can be filled again.
+                let LedgerServers { feed_servers, observers, .. } = node.config.servers();
+                feeds.hub.set_fallback(!feed_servers.is_empty() && !observers.is_empty());
+            }
             feeds.publish(encoder.encode(head.block, restored, effects));
             node.metrics.time(Stage::Feed, head.executed_at, node.now());
         }

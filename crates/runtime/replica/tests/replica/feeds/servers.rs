@@ -14,7 +14,7 @@ use wire::{KEYS, Key, LedgerId, Refusal, Role, Topic, View};
 use super::backlogs::start_gateway;
 use super::{CROWD, member, snapshot, touch_each, update};
 use crate::group::{Group, next};
-use crate::notebook::{add, counted, counter};
+use crate::notebook::{add, breaches, counted, counter};
 use crate::{VENUE, alice, pass, until};
 
 const STALL: Duration = Duration::from_millis(80);
@@ -278,6 +278,28 @@ async fn a_server_that_has_just_started_replays_what_came_before() {
     let mut feed = venue.follow(0, Request::Resume { topic: topic(), from }).await;
     let (position, events) = update(&mut feed).await;
     assert_eq!((position.sequence, events), (5, vec![counted(me, 3)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_with_no_feeds_keeps_few_events_and_still_replays_ten_seconds() {
+    let (venue, me) = (Venue::start(1).await, alice().public());
+    let seen = venue.group.run(&alice(), add(me, 1)).await;
+    venue.group.run(&alice(), add(me, 2)).await;
+    venue.group.run(&wire::SecretKey::from_phrase("busy"), breaches(1 << 18)).await;
+    pass(3_000).await;
+    let follower = venue.group.connect(venue.group.ranks().await[1]).await;
+    let is_kept = async |server: &Connection| match server.call(&Request::Mark).await {
+        Some(Response::Mark(mark)) => mark.replayable_after <= seen.block,
+        other => panic!("{other:?} is no mark"),
+    };
+    assert!(!is_kept(&follower).await && is_kept(&venue.connect(0).await).await);
+
+    let from = Resume { sequence: 4, block: seen.block, stamp: Some(seen.stamp) };
+    let mut feed = follower.subscribe(0, &Request::Resume { topic: topic(), from }, Overflow::Wait);
+    let (position, events) = update(&mut feed).await;
+    assert_eq!((position.sequence, events), (5, vec![counted(me, 3)]));
+    pass(2_000).await;
+    assert!(is_kept(&follower).await);
 }
 
 #[tokio::test(start_paused = true)]
