@@ -3,8 +3,8 @@
 #
 #     bench/through-gateways.sh FOLDER FIRST_PORT GATEWAYS SCENARIO [DRILL OPTIONS...]
 #
-# It founds a cluster in FOLDER, which must be new, and leaves the logs there. It uses 60 ports, and
-# one more for each gateway. Each gateway's processor time goes to standard error.
+# It founds a cluster in FOLDER, which must be new, and leaves the logs there. It uses 60 ports, one
+# more for each gateway, and those 1,000 and 2,000 higher. Each gateway's processor time goes to standard error.
 set -euo pipefail
 
 if [ $# -lt 4 ]; then
@@ -15,7 +15,7 @@ root=$(dirname "$0")/.. program=${TIDEWATER:-tidewater} site=$1 port=$2 count=$3
 shift 3
 
 mapfile -t addresses < <(seq -f 127.0.0.1:%g "$port" 3 $((port + 57)))
-"$root/scripts/found-rehearsal" "$site" "${addresses[@]}" >/dev/null
+TIDEWATER_SERVERS="127.0.0.1 127.0.0.1" "$root/scripts/found-rehearsal" "$site" "${addresses[@]}" >/dev/null
 trap '{ kill -KILL $(jobs -p); wait; } 2>/dev/null; rm -r "$site/data"' EXIT
 mkdir "$site/data"
 for ledger in tidewater ledger{1..3}; do
@@ -27,6 +27,9 @@ for ledger in tidewater ledger{1..3}; do
         name=$ledger-observer-$number
         "$root/bench/role.sh" "$site" observer "$ledger" "$number" "$site/data/$name" &>"$site/$name.log" &
     done
+done
+for number in 0 1; do
+    "$root/bench/role.sh" "$site" feed-server "$number" &>"$site/feed-server-$number.log" &
 done
 for number in 0 1 2; do
     "$root/bench/role.sh" "$site" relay &>"$site/relay-$number.log" &

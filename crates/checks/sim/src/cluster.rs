@@ -32,6 +32,7 @@ pub(crate) enum Job {
     /// The process of a replica that has been started on another machine since. It may stop.
     LeftRunning,
     Observer(LedgerId, usize),
+    FeedServer,
     Relay,
     Hostile,
     /// Traders, the price reporter and the operators.
@@ -118,6 +119,8 @@ impl Cluster {
         if setup.has_upgrade() {
             cluster.add_actor("activators", Job::User, actors::activators);
         }
+        cluster.add_feed_servers();
+        cluster.add_actor("readers", Job::User, actors::readers);
         cluster.add_actor("verifier", Job::User, actors::verifier);
         cluster.add_actor("watcher", Job::Referee, actors::watcher);
         cluster

@@ -1,4 +1,4 @@
-//! A whole deployment on one thread: the real replicas, observers, stores, links, ledgers, relays and clients,
+//! A whole deployment on one thread: the real replicas, observers, feed servers, stores, links, ledgers, relays and clients,
 //! on simulated machines.
 //!
 //! A seed draws the deployment's timing, the traffic and the faults. The audit checks every block
@@ -10,6 +10,7 @@ mod campaign;
 mod cluster;
 mod disasters;
 mod disguises;
+mod feeds;
 mod logbook;
 mod memory;
 mod nemesis;
@@ -33,6 +34,7 @@ pub use spotlight::time_and_place;
 use cluster::Cluster;
 use disasters::Disasters;
 use disguises::Disguises;
+use feeds::FeedFaults;
 use logbook::Logbook;
 use nemesis::Nemesis;
 use setup::Setup;
@@ -71,12 +73,14 @@ pub fn run(seed: u64) -> Outcome {
         let mut nemesis = Nemesis::new(&setup);
         nemesis.start_clocks_ahead(&cluster, seed);
         let mut for_observers = Nemesis::for_observers(&nemesis);
+        let mut feed_faults = FeedFaults::new(seed);
         let mut disasters = Disasters::new(&setup);
         while logbook.is_clean() && world.now() < disasters.storm {
             if !setup.has_only_lag {
                 disguises.act(&mut cluster);
                 nemesis.act(&mut cluster);
                 for_observers.act(&mut cluster);
+                feed_faults.act(&mut cluster);
             }
             disasters.act(&mut cluster);
             disasters.await_reopening(&cluster);

@@ -8,8 +8,10 @@ use std::time::Duration;
 use audit::{Auditor, Moment, Observation, Report};
 use bytes::Bytes;
 use host::simulated::World;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use wire::*;
+
+use crate::feeds::FeedLog;
 
 pub(crate) type Seat = (LedgerId, ReplicaId);
 
@@ -20,6 +22,7 @@ pub(crate) struct Logbook {
     /// Apart from the rest, because a panic may come while that is locked.
     failure: Arc<OnceLock<String>>,
     pages: Arc<Mutex<Pages>>,
+    feeds: Arc<Mutex<FeedLog>>,
 }
 
 #[derive(Default)]
@@ -63,7 +66,12 @@ impl Logbook {
             let seats = (0..).map(|replica| (ledger, ReplicaId(replica)));
             pages.holders.extend(seats.zip(info.replicas.clone()));
         }
-        Self { world: world.clone(), failure: Arc::default(), pages: Arc::new(Mutex::new(pages)) }
+        let (failure, feeds) = Default::default();
+        Self { world: world.clone(), failure, pages: Arc::new(Mutex::new(pages)), feeds }
+    }
+
+    pub(crate) fn feeds(&self) -> MutexGuard<'_, FeedLog> {
+        self.feeds.lock()
     }
 
     /// The true time, which no simulated clock has to agree with.
@@ -111,6 +119,7 @@ impl Logbook {
     /// Ignores what `ledger` says in answer to anything that is asked before `until`.
     pub(crate) fn look_away(&self, ledger: LedgerId, until: Duration) {
         self.pages.lock().unseen_until.insert(ledger, until);
+        self.feeds().may_be_undone |= ledger == LedgerId::VENUE;
     }
 
     /// Whether an answer of `ledger`'s, which was `asked` for then, is sure to survive.
@@ -146,6 +155,9 @@ impl Logbook {
             return;
         }
         self.count("blocks");
+        if ledger == LedgerId::VENUE {
+            self.feeds().note_record(record);
+        }
         record.block.attested.iter().for_each(|_| self.count("attested batches"));
         self.require_bounded(ledger, record);
         record
@@ -268,6 +280,7 @@ impl Logbook {
                 "request {request} ran, but its sender was told that it did not"
             ));
         }
+        self.feeds().check().unwrap_or_else(|why| self.fail(why));
         pages.finished = true;
         true
     }

@@ -101,6 +101,10 @@ impl Setup {
             31 => Version::V4,
             _ => Version::CURRENT,
         };
+        // In the others, readers have their feeds from followers.
+        if seed % 4 < 2 {
+            deployment = fixtures::with_feed_servers(deployment);
+        }
         // The others have an older deployment file, which names no version.
         if first_version == Version::CURRENT && !seed.is_multiple_of(7) {
             deployment.founding_version = Some(first_version);

@@ -105,6 +105,20 @@ async fn a_drill_stages_its_events_and_counts_exactly() {
 }
 
 #[tokio::test]
+async fn every_lock_is_credited_and_audited_although_both_feed_servers_and_observers_are_killed() {
+    let _turn = turn().await;
+    let event = |servers| {
+        format!(
+            "[[event]]\nat = '1s'\nkind = 'kill'\nledger = 'tidewater'\nreplicas = '{servers}:2'\nfor = '2s'\n"
+        )
+    };
+    let expect = "[expect]\nlock_to_credit_p99 = '30s'\n".into();
+    let shell = shell_with(&[event("feed_servers"), event("observers"), expect].concat());
+    let (status, report) = drill(&shell, "--data site").await;
+    assert_eq!((status, &report["violations"]), (0, &json!([])), "{report}");
+}
+
+#[tokio::test]
 async fn without_a_relay_no_lock_is_ever_credited_and_the_drill_misses() {
     let _turn = turn().await;
     let shell = shell_with(

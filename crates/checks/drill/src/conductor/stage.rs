@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
+use std::mem::discriminant;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -201,7 +202,7 @@ impl Stage {
         sleep_until(start + event.until).await;
         self.change(wiring, start, |all| drop(all.remove(&place))).await?;
         swapped?;
-        if disk.is_some() {
+        if disk.is_some() && matches!(victims[..], [Process::Replica(..), ..]) {
             let restarted = Instant::now();
             join_all(victims.iter().map(|victim| self.await_rejoin(*victim, start)))
                 .await
@@ -256,10 +257,16 @@ impl Stage {
 
     /// The replicas that an event names. Followers that nothing else holds are taken first.
     async fn choose(&self, place: usize, event: &Event, deadline: Instant) -> Vec<Process> {
-        let Happening::Replicas { ledger, replicas: Replicas { leader, followers }, .. } =
-            event.what
-        else {
-            return vec![];
+        let Happening::Replicas { ledger, replicas, .. } = event.what else { return vec![] };
+        let (leader, followers) = match replicas {
+            Replicas::Voters { leader, followers } => (leader, followers),
+            Replicas::Observers(count) => {
+                let is_own = |it: &Process| matches!(it, Process::Observer(of, _) if *of == ledger);
+                return self.in_turn(self.site.observers().filter(is_own), place, count);
+            }
+            Replicas::FeedServers(count) => {
+                return self.in_turn(self.site.feed_servers(), place, count);
+            }
         };
         let mut others: Vec<_> = seats(ledger).collect();
         if usize::from(leader) + followers == KEYS {
@@ -273,6 +280,23 @@ impl Stage {
         others.retain(|replica| *replica != leading);
         others.truncate(followers);
         leader.then_some(leading).into_iter().chain(others).collect()
+    }
+
+    /// So many of the `servers`. Each event that names the same ones begins with the next.
+    fn in_turn(
+        &self,
+        servers: impl Iterator<Item = Process>,
+        place: usize,
+        count: usize,
+    ) -> Vec<Process> {
+        let named = |event: &Event| match event.what {
+            Happening::Replicas { ledger, replicas, .. } => Some((ledger, discriminant(&replicas))),
+            _ => None,
+        };
+        let events = &self.scenario.events;
+        let earlier =
+            events[..place].iter().filter(|it| named(it) == named(&events[place])).count();
+        Vec::from_iter(servers).into_iter().cycle().skip(earlier).take(count).collect()
     }
 
     /// Who leads `ledger`. If nobody can, or nobody does by `deadline`, who was last seen to.

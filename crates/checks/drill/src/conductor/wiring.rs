@@ -88,13 +88,15 @@ impl Wiring {
         let paused = paused(in_force);
         self.cluster.kill_all(dead.iter().copied());
         let started = self.cluster.started();
-        for replica in self.cluster.site().replicas().filter(|it| !dead.contains(it)) {
-            if !started.contains(&replica) {
-                self.cluster.start(replica)?;
+        let site = self.cluster.site();
+        let all = site.replicas().chain(site.observers()).chain(site.feed_servers());
+        for process in all.filter(|it| !dead.contains(it)) {
+            if !started.contains(&process) {
+                self.cluster.start(process)?;
             }
-            match paused.contains(&replica) {
-                true => self.cluster.pause(replica),
-                false => self.cluster.resume(replica),
+            match paused.contains(&process) {
+                true => self.cluster.pause(process),
+                false => self.cluster.resume(process),
             }
         }
         Ok(())

@@ -10,6 +10,9 @@ use super::Scenario;
 use super::read::{self, AGEING_MAX, COUNT_MAX, TrafficKeys, duration, positive_duration};
 use super::table::{Result, Table};
 
+/// A drill's cluster has this many observers for each ledger, and as many feed servers for the venue.
+const SERVERS: usize = wire::OBSERVERS_MIN;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Event {
     pub at: Duration,
@@ -46,7 +49,7 @@ pub enum Happening {
         links: Links,
         proofs: u64,
     },
-    /// Something is done to some of a ledger's replicas.
+    /// Something is done to some of a ledger's replicas, observers or feed servers.
     Replicas {
         ledger: LedgerId,
         replicas: Replicas,
@@ -67,9 +70,10 @@ pub struct Moved {
 pub type Links = Vec<(LedgerId, LedgerId)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Replicas {
-    pub leader: bool,
-    pub followers: usize,
+pub enum Replicas {
+    Voters { leader: bool, followers: usize },
+    Observers(usize),
+    FeedServers(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
@@ -283,15 +287,18 @@ impl Reader<'_, '_> {
     fn on_replicas(&mut self, outage: Outage) -> Result<Happening> {
         let ledger = self.ledger()?;
         let replicas = match outage {
-            Outage::Stall => Some(Replicas { leader: false, followers: KEYS - 1 }),
+            Outage::Stall => Some(Replicas::Voters { leader: false, followers: KEYS - 1 }),
             _ => self.table.get_as("replicas", replicas)?,
         };
         let ledger = self.table.required("ledger", ledger)?;
-        Ok(Happening::Replicas {
-            ledger,
-            replicas: self.table.required("replicas", replicas)?,
-            outage,
-        })
+        let replicas = self.table.required("replicas", replicas)?;
+        let is_voters = matches!(replicas, Replicas::Voters { .. });
+        let needs_voters = matches!(outage, Outage::Partition | Outage::Kill(Disk::Old));
+        let cause = "must name voters, for a partition or an old disk";
+        self.table.check("replicas", is_voters || !needs_voters, cause)?;
+        let is_there = ledger == LedgerId::VENUE || !matches!(replicas, Replicas::FeedServers(_));
+        self.table.check("replicas", is_there, "can name feed servers only at the venue")?;
+        Ok(Happening::Replicas { ledger, replicas, outage })
     }
 
     fn ledger(&mut self) -> Result<Option<LedgerId>> {
@@ -346,19 +353,25 @@ fn market_range(text: &str, count: usize) -> Option<Range<usize>> {
 }
 
 fn replicas(text: String) -> Result<Replicas, String> {
-    let followers = |prefix| {
+    let count = |prefix, most| {
         let count = text.strip_prefix(prefix).and_then(|count| count.trim().parse().ok());
-        count.filter(|count| (1..KEYS).contains(count))
+        count.filter(|count| (1..=most).contains(count))
     };
-    match (text.as_str(), followers("leader+"), followers("followers:")) {
-        ("leader", ..) => Ok(Replicas { leader: true, followers: 0 }),
-        ("all", ..) => Ok(Replicas { leader: true, followers: KEYS - 1 }),
-        (_, Some(followers), _) => Ok(Replicas { leader: true, followers }),
-        (.., Some(followers)) => Ok(Replicas { leader: false, followers }),
-        _ => Err(format!(
-            "\"leader\", \"leader+N\", \"followers:N\" or \"all\", with N from 1 to 4, not {text:?}"
-        )),
-    }
+    let voters = |leader, followers| Replicas::Voters { leader, followers };
+    let named = match text.as_str() {
+        "leader" => Some(voters(true, 0)),
+        "all" => Some(voters(true, KEYS - 1)),
+        _ => (count("leader+", KEYS - 1).map(|it| voters(true, it)))
+            .or(count("followers:", KEYS - 1).map(|it| voters(false, it)))
+            .or(count("observers:", SERVERS).map(Replicas::Observers))
+            .or(count("feed_servers:", SERVERS).map(Replicas::FeedServers)),
+    };
+    named.ok_or_else(|| {
+        format!(
+            "\"leader\", \"all\", \"leader+N\" or \"followers:N\" with N from 1 to 4, or \
+             \"observers:N\" or \"feed_servers:N\" with 1 or 2, not {text:?}"
+        )
+    })
 }
 
 fn signed_micros(text: String) -> Result<i64, String> {

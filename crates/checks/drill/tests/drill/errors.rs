@@ -86,6 +86,15 @@ fn an_event_that_cannot_be_staged_is_refused_before_anything_runs() {
             "line 10: event.ledger must be one of tidewater,",
         ),
         ("at = '1s'; kind = 'kill'; replicas = 'followers:5'", "line 10: event.replicas must be"),
+        ("at = '1s'; kind = 'kill'; replicas = 'observers:3'", "line 10: event.replicas must be"),
+        (
+            "at = '1s'; kind = 'kill'; replicas = 'feed_servers:1'; ledger = 'ferrow'",
+            "line 10: event.replicas can name feed servers only at the venue",
+        ),
+        (
+            "at = '1s'; kind = 'partition'; replicas = 'observers:1'; ledger = 'ferrow'",
+            "line 10: event.replicas must name voters",
+        ),
         ("at = '1s'; kind = 'price_move'; percent = -100", "line 10: event.percent must be from"),
         (
             "at = '1s'; kind = 'price_move'; only = '9-17'",

@@ -45,6 +45,10 @@ pub(crate) async fn examiner(host: Host, stage: Stage, has_crash: bool) {
         until(|| links_are_drained(&user, ledger)).await;
     }
 
+    let block = logbook.head(LedgerId::VENUE);
+    logbook.awaiting(format_args!("every feed to have the venue's block {block}"));
+    until(|| async { logbook.feeds().have_read_through(block).then_some(()) }).await;
+
     for ledger in stage.deployment.ledger_ids() {
         logbook
             .awaiting(format_args!("every replica of ledger{ledger} to be sound and up to date"));
