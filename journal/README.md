@@ -99,6 +99,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
 - [Making overload cheap, with sessions and windows](cheap-overload.md)
+- [Final refusals in one commit, and a client that starved its own orders](final-refusals.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
 - [Sharing a replica between senders](sharing-a-replica.md)
@@ -131,6 +132,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Signed answers](signed-answers.md)
 - [Signed answers in Python and TypeScript](signed-answers-in-the-clients.md)
 - [Feed servers, and feeds that cannot collapse](feed-servers.md)
+- [What a crowd costs gateways, feed servers and replicas](cost-of-a-crowd.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)
