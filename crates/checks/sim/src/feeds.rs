@@ -147,7 +147,7 @@ fn the_check_finds_a_gap_a_repeat_a_false_event_and_an_update_that_follows_an_un
     use wire::{Effects, Key, Stamp};
 
     let (account, mut log) = (Key::FUND, FeedLog::default());
-    let mut home =
+    let home =
         fixtures::Solo::<collateral::Collateral>::found(&fixtures::deployment(1), LedgerId(1));
     let events = |count| vec![Event::Breach { account, figures: None }; count];
     for number in 1..=4 {
