@@ -159,7 +159,7 @@ impl AccountMut<'_> {
         self.totals.add_funding_dust(market, dust);
         let accrued = position.take_funding(listed);
         let listings = &self.shared.listings;
-        self.account.change_stake(&listings[position.market], Some(position), &[], listings);
+        self.account.change_stake(&listings[position.market], &position, &[], listings);
         self.neutral().move_cash(context, accrued, CashReason::Funding { market });
     }
 }

@@ -10,6 +10,7 @@ use wire::{LedgerId, Priced, Rate, Refusal, Usd};
 use crate::math::worth_floor;
 use crate::parts::Treasury;
 use crate::scopes::{AccountMut, AccountRef};
+use crate::state::account::Account;
 use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
@@ -66,13 +67,17 @@ impl AccountMut<'_> {
 
 impl AccountRef<'_> {
     /// Lets `judge` see the account staged, and changes nothing. It is copied only if it needs restaging.
+    #[inline(always)]
     pub(crate) fn with_staged<T>(&self, judge: impl FnOnce(Staged) -> T) -> T {
-        if self.are_staged(&self.account.holdings) {
-            return judge(Staged(*self));
-        }
-        let mut account = self.account.clone();
+        let copy = (!self.are_staged(&self.account.holdings)).then(|| self.restaged());
+        judge(Staged(AccountRef { account: copy.as_deref().unwrap_or(self.account), ..*self }))
+    }
+
+    #[cold]
+    fn restaged(&self) -> Box<Account> {
+        let mut account = Box::new(self.account.clone());
         self.restage_holdings(&mut account.holdings);
-        judge(Staged(AccountRef { account: &account, ..*self }))
+        account
     }
 
     /// Judges it with these `holdings` and `net_cash`. `engaged` says whether there are positions or orders.
@@ -209,8 +214,31 @@ impl Staged<'_> {
     /// What backs its new risk, given its `exposure`.
     #[inline]
     pub(crate) fn available(&self, treasury: &Treasury, exposure: &Exposure) -> Usd {
-        let net_cash = exposure.net_cash(self.account.cash);
-        self.backing(treasury, &self.account.holdings, net_cash, true).available()
+        self.available_with(treasury, exposure.net_cash(self.account.cash))
+    }
+
+    /// The same, given its cash net of funding and unrealised loss.
+    #[inline]
+    pub(crate) fn available_with(&self, treasury: &Treasury, net_cash: Usd) -> Usd {
+        let general = || self.backing(treasury, &self.account.holdings, net_cash, true).available();
+        let Some(credit) = self.plain_credit() else { return general() };
+        let available = credit + treasury.cash_share().of(net_cash);
+        debug_assert_eq!(available, general());
+        available
+    }
+
+    /// The credit of its claims, if all back new risk at sure prices and no seizure is unconfirmed.
+    #[inline(always)]
+    fn plain_credit(&self) -> Option<Usd> {
+        let (mut credit, mut is_plain) = (Usd::ZERO, !self.may_have_provisional_cash());
+        for holding in self.account.holdings.iter() {
+            let (asset, tally) = (self.asset(holding), &holding[Phase::Backing]);
+            is_plain &= (tally.seized_value == Usd::ZERO)
+                & !(holding.is_ageing() | holding.is_pending() | asset.pricing.in_doubt())
+                & self.link(holding).backs_new_risk;
+            credit += asset.credit(tally.claimed);
+        }
+        is_plain.then_some(credit)
     }
 
     /// Refuses unless the account, with `cash` and `exposure` in place of its own, has initial margin.

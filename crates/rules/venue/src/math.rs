@@ -62,6 +62,12 @@ pub(crate) fn narrow_ceil(a: u64, b: u64) -> u64 {
 }
 
 #[inline(always)]
+pub(crate) fn narrow_rounded(a: u64, b: u64, is_up: bool) -> u64 {
+    let rounding = u64::from(is_up).wrapping_neg() & (MICRO as u64 - 1);
+    narrow_quotient((u128::from(a) * u128::from(b)).wrapping_add(rounding.into()))
+}
+
+#[inline(always)]
 fn narrow_quotient(product: u128) -> u64 {
     debug_assert_eq!(product >> 70, 0);
     (product >> 6) as u64 / const { 5_u64.pow(6) }

@@ -146,7 +146,7 @@ impl Traders {
         let account = &self.accounts[id];
         account.warm_standing(&shared.listings);
         account.warm_position(market);
-        account.warm_quote(market);
+        account.warm_quote_alone(market);
         account.orders().warm();
     }
 }

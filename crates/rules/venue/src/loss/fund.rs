@@ -183,6 +183,12 @@ impl Share {
         Usd(mul_div_floor(cash.0, self.held.0, (self.held + self.deficit).0))
     }
 
+    /// Whether all cash counts in full.
+    #[inline]
+    pub fn is_whole(&self) -> bool {
+        self.deficit == Usd::ZERO
+    }
+
     /// The share of a payout that would be cut.
     pub fn cut_ceil(&self) -> Rate {
         Rate(mul_div_ceil(self.deficit.0, MICRO, (self.held + self.deficit).0.max(1)) as i64)

@@ -15,6 +15,7 @@ use wire::{
 use super::breaches::Breaches;
 use super::by_market::PerMarket;
 use super::collections::{Sorted, Thin};
+use super::exposure64::Exposure64;
 use super::holding::{Holding, Holdings};
 use super::hourly::HourlyCount;
 use super::listings::{Listings, MarketState};
@@ -208,6 +209,11 @@ impl Account {
         self.positions.warm_size(market);
     }
 
+    #[inline]
+    pub fn warm_quote_alone(&self, market: MarketId) {
+        self.quotes.warm_in(market);
+    }
+
     /// Warms what adding an order in `market` changes, after [`warm_quote`](Self::warm_quote).
     #[inline]
     pub fn warm_addition(&self, market: MarketId) {
@@ -222,10 +228,7 @@ impl Account {
     /// Warms what setting a position changes.
     #[inline]
     pub fn warm_change(&self, to: NetPosition) {
-        match to.size == Size::ZERO || self.net(to.market).size == Size::ZERO {
-            true => self.positions.warm_from(to.market),
-            false => self.positions.warm_in(to.market),
-        }
+        self.positions.warm_change(to.market, to.size == Size::ZERO);
     }
 
     /// Whether it has any open order but reduce-only stops and take-profits.
@@ -323,6 +326,12 @@ impl Account {
         self.find_quote(order.terms.market, order.purpose())?.why_void(order.arrival)
     }
 
+    /// Whether any of its orders is void, and waits to be removed.
+    #[inline(always)]
+    pub fn has_void_orders(&self) -> bool {
+        self.orders.len() > self.open_orders
+    }
+
     #[inline(always)]
     pub fn stake(&self, market: MarketId) -> Stake {
         Stake { position: self.position(market), quote: self.quote(market) }
@@ -333,26 +342,51 @@ impl Account {
         self.stake(market.terms.id).exposure(market)
     }
 
-    /// Makes its position in `market` what is given, if any is, and then [puts](Self::put_order) `orders` there.
+    /// The same in 64 bits, if it fits.
+    #[inline]
+    pub fn exposure64_in(&self, market: &MarketState) -> Option<Exposure64> {
+        self.value(&self.position(market.terms.id), market)
+    }
+
+    /// The exposure of `position` with its orders in that market.
+    #[inline(always)]
+    fn value(&self, position: &Position, market: &MarketState) -> Option<Exposure64> {
+        let chosen;
+        let quote = match self.quotes.get(market.terms.id) {
+            Some(quote) => quote,
+            None if self.choices.is_none() => &Quote::NONE,
+            None => {
+                chosen = empty_quote(&self.choices, market.terms.id, Purpose::Trade);
+                &chosen
+            }
+        };
+        Exposure64::of_stake(position, quote, market)
+    }
+
+    /// Makes its position in `market` what is given, and then [puts](Self::put_order) `orders` there. Returns the
+    /// size that it had.
     pub fn change_stake(
         &mut self,
         market: &MarketState,
-        position: Option<Position>,
+        position: &Position,
         orders: &[Order],
         listings: &Listings,
-    ) {
-        // Meanwhile it remembers nothing, so the market is valued twice, however much changes.
-        let mut memo = std::mem::take(&mut self.memo);
-        let elsewhere = memo.exposure(listings).map(|whole| whole - self.exposure_in(market));
-        if let Some(position) = position {
-            if elsewhere.is_none() && memo.funding(listings).is_some() {
-                let before = self.position(position.market).accrued_funding(market);
-                memo.add_funding(position.accrued_funding(market) - before);
+    ) -> Size {
+        let old = self.positions.set(position);
+        if !self.memo.is_current(listings) {
+            if self.memo.funding(listings).is_some() {
+                self.memo
+                    .add_funding(position.accrued_funding(market) - old.accrued_funding(market));
             }
-            self.positions.set(position);
+            orders.iter().for_each(|order| self.put_order(order, listings));
+            return old.size;
         }
+        // Meanwhile it remembers nothing, so the market is valued twice, however much changes.
+        let (memo, before) = (std::mem::take(&mut self.memo), self.value(&old, market));
         orders.iter().for_each(|order| self.put_order(order, listings));
-        self.memo = elsewhere.map_or(memo, |it| Memo::of(it + self.exposure_in(market), listings));
+        let whole = || Some(*memo.exposure(listings)? - before? + self.value(position, market)?);
+        self.memo = Memo::of(whole(), listings);
+        old.size
     }
 
     /// Makes room for about so many orders, if it has none. The first must be added at once.
@@ -367,9 +401,15 @@ impl Account {
     /// Keeps an order, which is open unless it arrived before its quote was voided.
     #[inline]
     pub fn add_order(&mut self, order: &Order, listings: &Listings) {
-        self.open_orders += self.change_quote(
-            order.terms.market,
-            order.purpose(),
+        self.add_valued_order(order, None, listings);
+    }
+
+    /// The same, where the caller may have worked out the `extra` margin that the order reserves.
+    #[inline]
+    pub fn add_valued_order(&mut self, order: &Order, extra: Option<Usd>, listings: &Listings) {
+        self.open_orders += self.change_valued_quote(
+            (order.terms.market, order.purpose()),
+            extra,
             listings,
             #[inline(always)]
             |quote, orders| {
@@ -446,8 +486,23 @@ impl Account {
         listings: &Listings,
         change: impl FnOnce(&mut Quote, &mut OpenOrders) -> T,
     ) -> T {
+        self.change_valued_quote((market, purpose), None, listings, change)
+    }
+
+    #[inline(always)]
+    fn change_valued_quote<T>(
+        &mut self,
+        (market, purpose): (MarketId, Purpose),
+        extra: Option<Usd>,
+        listings: &Listings,
+        change: impl FnOnce(&mut Quote, &mut OpenOrders) -> T,
+    ) -> T {
         let Self { quotes, exits, orders, choices, positions, memo, .. } = self;
-        let follows = purpose == Purpose::Trade && memo.is_current(listings);
+        let mut follows = purpose == Purpose::Trade && memo.is_current(listings);
+        if let Some(extra) = extra.filter(|_| follows) {
+            memo.add_reserved(extra);
+            follows = false;
+        }
         let valued = follows.then(|| (positions.net(market).size, &listings[market]));
         change_either(
             quotes,
@@ -506,7 +561,10 @@ impl Account {
     /// The exposure of its positions. `reserved` may be left out.
     #[inline]
     pub fn position_exposure(&self, listings: &Listings) -> Exposure {
-        self.memo.exposure(listings).unwrap_or_else(|| self.add_up_positions(listings))
+        match self.memo.exposure(listings) {
+            Some(whole) => whole.wide(),
+            None => self.add_up_positions(listings),
+        }
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
@@ -519,18 +577,60 @@ impl Account {
     /// The whole exposure.
     #[inline]
     pub fn exposure(&self, listings: &Listings) -> Exposure {
-        self.memo.exposure(listings).unwrap_or_else(|| self.add_up(listings))
+        self.remembered(listings).map_or_else(|| self.add_up(listings), Exposure64::wide)
+    }
+
+    /// The same in 64 bits, if it fits.
+    #[inline]
+    pub fn exposure64(&self, listings: &Listings) -> Option<Exposure64> {
+        self.remembered(listings).copied().or_else(|| Exposure64::of(&self.add_up(listings)))
+    }
+
+    /// What its positions and resting orders need together.
+    #[inline(always)]
+    pub fn required(&self, listings: &Listings) -> Usd {
+        match self.remembered(listings) {
+            Some(whole) => Usd(whole.required().into()),
+            None => self.add_up(listings).required(),
+        }
+    }
+
+    #[inline(always)]
+    fn remembered(&self, listings: &Listings) -> Option<&Exposure64> {
+        /// Adding up more than this for each order would slow the tests of large accounts too much.
+        const CHECKED_MAX: usize = 8;
+        let whole = self.memo.exposure(listings)?;
+        debug_assert!(
+            self.positions.len() + self.quotes.len() > CHECKED_MAX
+                || whole.wide() == self.add_up(listings)
+        );
+        Some(whole)
+    }
+
+    #[inline(always)]
+    pub fn remembers_exposure(&self, listings: &Listings) -> bool {
+        self.memo.is_current(listings)
+    }
+
+    /// Remembers its `whole` exposure, which has been added up since it last changed.
+    #[inline]
+    pub fn remember(&mut self, whole: Exposure64, listings: &Listings) {
+        debug_assert_eq!(whole.wide(), self.add_up(listings));
+        self.memo = Memo::of(Some(whole), listings);
     }
 
     /// Has the exposure remembered until prices move.
     #[inline]
     pub fn remember_exposure(&mut self, listings: &Listings) {
         if !self.memo.is_current(listings) {
-            self.memo = Memo::of(self.add_up(listings), listings);
+            self.memo = Memo::of(Exposure64::of(&self.add_up(listings)), listings);
         }
     }
 
     fn add_up(&self, listings: &Listings) -> Exposure {
+        if self.quotes.len() == 0 && self.choices.is_none() {
+            return self.add_up_positions(listings);
+        }
         let reserved = |it: &Quote| it.reserved(self.net(it.market).size, &listings[it.market]);
         let chosen = self.preferences().initial_margins.iter().map(|it| self.quote(it.market));
         let unquoted: Usd = chosen.filter(Quote::is_empty).map(|it| reserved(&it)).sum();

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use table::in_parallel;
-use wire::{MarketId, NewOrder, Size};
+use wire::{MarketId, NewOrder, Price, Size};
 
 use super::account::{AccountId, Accounts};
 use super::book::Book;
@@ -63,6 +63,9 @@ impl Books {
                     let NewOrder { market, size, .. } = order.terms;
                     let is_sound = market.index() < count && (Size(1)..=Size::MAX).contains(&size);
                     table::require(is_sound, "an order is in no market, or has no proper size")?;
+                    let is_proper = |price| (Price(1)..=Price::MAX).contains(&price);
+                    let is_priced = order.resting_price().is_none_or(is_proper);
+                    table::require(is_priced, "an order has no proper price")?;
                     makers[market.index()].extend(Maker::of(id, order));
                 }
             }

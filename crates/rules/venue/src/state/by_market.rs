@@ -81,17 +81,15 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
         }
     }
 
-    /// Returns what a search for its market gave before.
-    #[inline]
-    pub fn set(&mut self, item: T) -> Result<usize, usize> {
-        let place = self.find(item.market());
+    /// `place` is what a search for its market gave.
+    #[inline(always)]
+    pub fn put(&mut self, place: Result<usize, usize>, item: T) {
         match (place, item.is_empty()) {
             (Ok(index), false) => self.items_mut()[index] = item,
             (Ok(index), true) => self.remove(index),
             (Err(index), false) => self.insert(index, item),
             (Err(_), true) => {}
         }
-        place
     }
 
     /// `index` is what a search for its market gave.
@@ -131,7 +129,10 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
             Self::Few { present, .. } if word == 0 => *present ^= bit(market),
             Self::Many { present, counts, .. } if word < WORDS => {
                 present[word] ^= bit(market);
-                counts[word..].iter_mut().for_each(|it| *it = it.wrapping_add_signed(more));
+                // All are written, since no branch could predict how many change.
+                for (place, count) in counts.iter_mut().enumerate() {
+                    *count = count.wrapping_add_signed(more * i16::from(place >= word));
+                }
             }
             _ => {}
         }
@@ -145,7 +146,7 @@ impl<T: PerMarket, const N: usize> ByMarket<T, N> {
                 Self::Many { items: Inline::with_capacity(room), present: [0; _], counts: [0; _] }
             }
         };
-        items.for_each(|item| _ = list.set(item));
+        items.for_each(|item| list.put(list.find(item.market()), item));
         list
     }
 }

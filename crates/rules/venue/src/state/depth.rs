@@ -9,7 +9,7 @@ use triomphe::Arc;
 use wire::{NewOrder, Price, Side, Size};
 
 use super::account::AccountId;
-use super::ladder::Ladder;
+use super::ladder::{KEY_MAX, Ladder};
 use super::level::{End, Level, Resting};
 use super::orders::Order;
 use super::set_aside::SetAside;
@@ -29,9 +29,10 @@ pub(crate) struct Depth {
 const _: () = assert!(size_of::<Depth>() == 64);
 
 #[derive(Clone, Default)]
+#[repr(C)]
 struct Levels {
-    by_rank: Ladder<Level>,
     total: i128,
+    by_rank: Ladder<Level>,
 }
 
 /// An order on the book, and where it rests.
@@ -49,6 +50,13 @@ pub(crate) fn rank(side: Side, price: u64) -> u64 {
         Side::Buy => !price,
         Side::Sell => price,
     }
+}
+
+/// The same within a ladder's keys, for a price that is no more than [`Price::MAX`].
+#[inline(always)]
+fn key(side: Side, price: u64) -> u64 {
+    const { assert!(Price::MAX.0 < KEY_MAX) };
+    rank(side, price) & KEY_MAX
 }
 
 impl Maker {
@@ -78,8 +86,8 @@ impl Depth {
         }
         let mut makers = vec![];
         for side in [Side::Buy, Side::Sell] {
-            for (key, level) in all.ladder(side).iter() {
-                let price = Price(rank(side, key));
+            for (at, level) in all.ladder(side).iter() {
+                let price = Price(key(side, at));
                 makers.extend(level.iter().map(|order| Maker { side, price, order: *order }));
             }
         }
@@ -107,7 +115,7 @@ impl Depth {
     pub fn first_from(&self, side: Side, price: Price, arrival: u64) -> Option<Maker> {
         let next = self.level(side, price).and_then(|it| it.from(arrival).next());
         let next = next.map(|order| Maker { side, price, order: *order });
-        next.or_else(|| first_at(side, self.ladder(side).first_from(rank(side, price.0) + 1)?))
+        next.or_else(|| first_at(side, self.ladder(side).first_from(key(side, price.0) + 1)?))
     }
 
     /// `first`, which must be on the book, and the orders after it at its price.
@@ -117,7 +125,7 @@ impl Depth {
 
     pub fn levels(&self, side: Side) -> impl Iterator<Item = wire::Level> {
         let levels = self.ladder(side).iter();
-        levels.map(move |(key, it)| wire::Level { price: Price(rank(side, key)), size: it.size })
+        levels.map(move |(at, it)| wire::Level { price: Price(key(side, at)), size: it.size })
     }
 
     /// Whether more than `most` rests at `price`.
@@ -130,14 +138,22 @@ impl Depth {
     /// Puts an order in its place, and returns the size at its price.
     #[inline]
     pub fn add(&mut self, maker: &Maker) -> Size {
-        self.change(maker, |level| level.insert(maker.order))
+        self.change(
+            maker,
+            #[inline(always)]
+            |level| level.insert(maker.order),
+        )
     }
 
     /// Makes an order smaller `by` so much, and returns the size at its price, unless it was set aside.
     #[inline]
     pub fn shrink(&mut self, maker: &Maker, by: Size) -> Option<Size> {
         if !self.set_aside.contains(maker.order.id) {
-            return Some(self.change(maker, |level| level.shrink(maker.order.arrival, by)));
+            return Some(self.change(
+                maker,
+                #[inline(always)]
+                |level| level.shrink(maker.order.arrival, by),
+            ));
         }
         if by == maker.order.size {
             self.set_aside.remove(maker.order.id);
@@ -158,31 +174,29 @@ impl Depth {
     /// Warms what finding a level reads. Each of these follows the pointers that the last fetched.
     #[inline]
     pub fn warm_side(&self, side: Side) {
-        table::prefetch::<Levels>(&self.sides[side as usize]);
+        table::prefetch(&self.sides[side as usize].total);
+        self.ladder(side).warm_root();
     }
 
     #[inline]
     pub fn warm_prices(&self, side: Side, price: Price) {
-        match self.best_price(side) == Some(price) {
-            true => self.ladder(side).warm_first_key(),
-            false => self.ladder(side).warm(),
-        }
+        self.ladder(side).warm_keys(key(side, price.0));
     }
 
     #[inline]
     pub fn warm_level(&self, side: Side, price: Price) {
-        self.ladder(side).warm_value(rank(side, price.0));
+        self.ladder(side).warm_value(key(side, price.0));
     }
 
     #[inline]
     pub fn warm_queue(&self, side: Side, price: Price, end: End) {
-        self.ladder(side).get_near(rank(side, price.0)).inspect(|level| level.warm(end));
+        self.level(side, price).inspect(|level| level.warm(end));
     }
 
     /// One of four stages of warming the first orders on a side.
     #[inline]
     pub fn warm_best(&self, stage: usize, side: Side) {
-        let levels = || self.ladder(side).least().take(2);
+        let levels = || self.ladder(side).iter().take(2);
         match stage {
             0 => self.warm_side(side),
             1 => self.ladder(side).warm_first_key(),
@@ -191,11 +205,19 @@ impl Depth {
         }
     }
 
-    /// The orders at the best prices on a side, in turn.
+    /// The orders on a side, in turn.
     #[inline]
     pub fn nearest(&self, side: Side) -> impl Iterator<Item = (Price, &Resting)> {
-        self.ladder(side).least().flat_map(move |(key, level)| {
-            level.iter().map(move |order| (Price(rank(side, key)), order))
+        let mut levels = self.ladder(side).iter();
+        let (mut current, mut next_run, mut orders) = (None::<(u64, &Level)>, 0, &[][..]);
+        std::iter::from_fn(move || {
+            while orders.is_empty() {
+                match current.and_then(|it| it.1.orders_of_run(next_run)) {
+                    Some(run) => (orders, next_run) = (run, next_run + 1),
+                    None => (current, next_run) = (Some(levels.next()?), 0),
+                }
+            }
+            Some((Price(key(side, current?.0)), orders.split_off_first()?))
         })
     }
 
@@ -204,23 +226,26 @@ impl Depth {
         &self.sides[side as usize].by_rank
     }
 
+    #[inline]
     fn level(&self, side: Side, price: Price) -> Option<&Level> {
-        let key = rank(side, price.0);
-        self.ladder(side).first_from(key).filter(|it| it.0 == key).map(|it| it.1)
+        self.ladder(side).get(key(side, price.0))
     }
 
-    #[inline]
+    #[inline(always)]
     fn change(&mut self, maker: &Maker, change: impl FnOnce(&mut Level)) -> Size {
         let (levels, mut size) = (Arc::make_mut(&mut self.sides[maker.side as usize]), Size::ZERO);
-        levels.by_rank.update(rank(maker.side, maker.price.0), |level| {
-            let before = level.size;
-            change(level);
-            size = level.size;
-            levels.total += (size - before).wide();
-            size > Size::ZERO
-        });
-        let best =
-            levels.by_rank.first_key().and_then(|key| NonZeroU64::new(rank(maker.side, key)));
+        levels.by_rank.update(
+            key(maker.side, maker.price.0),
+            #[inline(always)]
+            |level| {
+                let before = level.size;
+                change(level);
+                size = level.size;
+                levels.total += (size - before).wide();
+                size > Size::ZERO
+            },
+        );
+        let best = levels.by_rank.first_key().and_then(|at| NonZeroU64::new(key(maker.side, at)));
         if self.best[maker.side as usize] != best {
             self.best[maker.side as usize] = best;
         }
@@ -229,6 +254,6 @@ impl Depth {
 }
 
 #[inline]
-fn first_at(side: Side, (key, level): (u64, &Level)) -> Option<Maker> {
-    Some(Maker { side, price: Price(rank(side, key)), order: *level.first()? })
+fn first_at(side: Side, (at, level): (u64, &Level)) -> Option<Maker> {
+    Some(Maker { side, price: Price(key(side, at)), order: *level.first()? })
 }

@@ -55,6 +55,12 @@ impl Level {
         (0..self.older_len() + 1).flat_map(|place| self.run(place).iter())
     }
 
+    /// The orders of one of its runs, of which the oldest is first.
+    #[inline]
+    pub fn orders_of_run(&self, place: usize) -> Option<&[Resting]> {
+        (place <= self.older_len()).then(|| &self.run(place)[..])
+    }
+
     /// Those that came at `arrival` or later.
     #[inline]
     pub fn from(&self, arrival: u64) -> impl Iterator<Item = &Resting> {
@@ -64,9 +70,21 @@ impl Level {
         run[run.partition_point(|it| it.arrival < arrival)..].iter().chain(later)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, order: Resting) {
         self.size += order.size;
+        let is_last = match self.newest.last() {
+            Some(last) => last.arrival < order.arrival,
+            None => self.older.is_none(),
+        };
+        if is_last && self.newest.len() < RUN_MAX {
+            return self.newest.push(order);
+        }
+        self.insert_anywhere(order);
+    }
+
+    #[inline(never)]
+    fn insert_anywhere(&mut self, order: Resting) {
         let place = self.place_of(order.arrival);
         let run = self.run_mut(place);
         let is_early = run.last().is_some_and(|last| last.arrival > order.arrival);
@@ -82,17 +100,19 @@ impl Level {
     }
 
     /// Takes `by` off the order that came at `arrival`, which is gone when nothing is left.
-    #[inline]
+    #[inline(always)]
     pub fn shrink(&mut self, arrival: u64, by: Size) {
         self.size -= by;
         let place = self.place_of(arrival);
         let run = self.run_mut(place);
-        let index = index_of(run, arrival);
-        run[index].size -= by;
-        if run[index].size == Size::ZERO {
-            run.remove(index..index + 1);
+        let orders = &mut run[..];
+        let (index, len) = (index_of(orders, arrival), orders.len());
+        orders[index].size -= by;
+        if orders[index].size > Size::ZERO {
+            return;
         }
-        if run.is_empty()
+        run.remove(index..index + 1);
+        if len == 1
             && let Some(older) = &mut self.older
         {
             Arc::make_mut(older).remove(place);
@@ -149,7 +169,7 @@ impl Level {
         self.older.as_ref().and_then(|older| older.get(place)).map_or(&self.newest, |it| &it.1)
     }
 
-    #[inline]
+    #[inline(always)]
     fn run_mut(&mut self, place: usize) -> &mut Run {
         match self.older.as_mut().filter(|older| place < older.len()) {
             Some(older) => Arc::make_mut(&mut Arc::make_mut(older)[place].1),

@@ -1,5 +1,7 @@
 //! Markets and assets: their terms and prices.
 
+use std::hint::select_unpredictable;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
     Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
@@ -10,7 +12,7 @@ use super::funding::Funding;
 use super::marks::Marks;
 use super::pricing::Pricing;
 use super::quiet::Quiet;
-use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
+use crate::math::{clamp_unsigned, fine, mul_div_ceil, narrow_floor, share_floor, worth_floor};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
@@ -146,8 +148,17 @@ impl MarketState {
     /// The worst price for `side` that is within both `slippage` and the band of the mark.
     #[inline]
     pub fn worst_price(&self, side: Side, slippage: Rate) -> Price {
-        let room = share_floor(Usd(self.mark().wide()), slippage.min(self.terms.band));
-        self.beyond_mark(side, room.0)
+        let (mark, rate) = (self.mark(), slippage.min(self.terms.band));
+        let wide = || self.beyond_mark(side, share_floor(Usd(mark.wide()), rate).0);
+        if mark > Price::MAX || !(Rate::ZERO..=Rate::ONE).contains(&rate) {
+            std::hint::cold_path();
+            return wide();
+        }
+        let room = narrow_floor(mark.0, rate.0.cast_unsigned());
+        let (high, low) = (mark.0.wrapping_add(room), mark.0.wrapping_sub(room));
+        let price = select_unpredictable(side == Side::Buy, high, low).clamp(1, Price::MAX.0);
+        debug_assert_eq!(Price(price), wide());
+        Price(price)
     }
 
     /// The price that is `distance` worse than the mark for `side`, or better if that is negative.
@@ -160,17 +171,16 @@ impl MarketState {
     }
 
     /// Whether `price` is worse for `side` than any fill may be.
+    #[inline]
     pub fn is_past_band(&self, side: Side, price: Price) -> bool {
         !is_within(side, price, self.worst_price(side, Rate::ONE))
     }
 }
 
 /// Whether `price` is no worse for `side` than `limit`.
+#[inline(always)]
 pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
-    match side {
-        Side::Buy => price <= limit,
-        Side::Sell => price >= limit,
-    }
+    select_unpredictable(side == Side::Buy, price <= limit, price >= limit)
 }
 
 impl AssetState {

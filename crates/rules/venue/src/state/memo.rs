@@ -2,44 +2,29 @@
 
 use wire::Usd;
 
+use super::exposure64::{Exposure64, narrow};
 use super::listings::Listings;
-use super::stake::Exposure;
 
-/// It is in 64 bits, which halves its room in the row. An exposure of over $9 trillion is not remembered.
+/// An exposure that does not fit 64 bits is not remembered.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Memo {
     /// The epoch of the listings that it holds for, or zero. Its funding holds until the next is charged.
     epoch: u64,
-    unrealised: i64,
-    funding: i64,
-    notional: i64,
-    maintenance: i64,
-    initial: i64,
-    reserved: i64,
-    unpriced: i64,
-    at_risk: i64,
+    exposure: Exposure64,
 }
-
-macro_rules! convert {
-    ($($field:ident)*) => {
-        impl Memo {
-            #[inline(always)]
-            pub fn of(exposure: Exposure, listings: &Listings) -> Self {
-                let memo = Self { epoch: listings.epoch, $($field: exposure.$field.0 as i64),* };
-                let fits = true $(& (i128::from(memo.$field) == exposure.$field.0))*;
-                if fits { memo } else { Self::default() }
-            }
-
-            #[inline(always)]
-            pub fn exposure(&self, listings: &Listings) -> Option<Exposure> {
-                self.is_current(listings).then(|| Exposure { $($field: Usd(self.$field.into())),* })
-            }
-        }
-    };
-}
-convert!(unrealised funding notional maintenance initial reserved unpriced at_risk);
 
 impl Memo {
+    #[inline(always)]
+    pub fn of(exposure: Option<Exposure64>, listings: &Listings) -> Self {
+        let memo = |exposure| Self { epoch: listings.epoch, exposure };
+        exposure.and_then(Exposure64::checked).map_or_else(Self::default, memo)
+    }
+
+    #[inline(always)]
+    pub fn exposure(&self, listings: &Listings) -> Option<&Exposure64> {
+        self.is_current(listings).then_some(&self.exposure)
+    }
+
     #[inline(always)]
     pub fn is_current(&self, listings: &Listings) -> bool {
         self.epoch == listings.epoch
@@ -47,37 +32,40 @@ impl Memo {
 
     #[inline(always)]
     pub fn funding(&self, listings: &Listings) -> Option<Usd> {
-        (self.epoch >= listings.funded_at).then_some(Usd(self.funding.into()))
+        (self.epoch >= listings.funded_at).then_some(Usd(self.exposure.funding.into()))
     }
 
     #[inline(always)]
     pub fn add_funding(&mut self, more: Usd) {
-        add(&mut self.funding, more, &mut self.epoch);
+        add(&mut self.exposure.funding, more, &mut self.epoch);
     }
 
     #[inline(always)]
     pub fn add_reserved(&mut self, more: Usd) {
-        add(&mut self.reserved, more, &mut self.epoch);
+        add(&mut self.exposure.reserved, more, &mut self.epoch);
     }
 }
 
 #[inline(always)]
 fn add(sum: &mut i64, more: Usd, epoch: &mut u64) {
-    match i64::try_from(i128::from(*sum) + more.0) {
-        Ok(new) => *sum = new,
-        Err(_) => *epoch = 0,
+    match narrow(Usd((*sum).into()) + more) {
+        Some(new) => *sum = new,
+        None => *epoch = 0,
     }
 }
 
 #[test]
 fn what_does_not_fit_is_forgotten() {
-    let (listings, most) = (Listings::new(&[], &[]), Usd(i64::MAX.into()));
+    use super::stake::Exposure;
+
+    let (listings, most) = (Listings::new(&[], &[]), Usd((1 << 57) - 1));
     let exposure = Exposure { reserved: most, unrealised: -most, ..Exposure::default() };
-    let mut memo = Memo::of(exposure, &listings);
-    assert_eq!(memo.exposure(&listings), Some(exposure));
+    let small = Exposure64::of(&exposure).unwrap();
+    let mut memo = Memo::of(Some(small), &listings);
+    assert_eq!(memo.exposure(&listings).map(Exposure64::wide), Some(exposure));
     memo.add_reserved(Usd(1));
-    let larger = Memo::of(Exposure { at_risk: most + Usd(1), ..exposure }, &listings);
-    for memo in [memo, larger] {
+    let larger = Exposure64::of(&Exposure { at_risk: most + Usd(1), ..exposure });
+    for memo in [memo, Memo::of(larger, &listings), Memo::of(Some(small + small), &listings)] {
         assert_eq!((memo.exposure(&listings), memo.funding(&listings)), (None, None));
     }
 }

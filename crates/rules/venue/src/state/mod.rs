@@ -42,6 +42,7 @@ pub(crate) mod claims;
 pub(crate) mod collections;
 pub(crate) mod depth;
 pub(crate) mod expiries;
+pub(crate) mod exposure64;
 mod family_runs;
 pub(crate) mod funding;
 mod guard;

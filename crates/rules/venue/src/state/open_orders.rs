@@ -173,6 +173,7 @@ impl OpenOrders {
     pub fn find(&self, name: OrderRef) -> Option<Slot> {
         match &self.rest {
             Some(rest) => rest.candidates(name).find(|slot| self.cell(*slot).is_named(name)),
+            None if self.len == 0 => None,
             None => self.names.places(name).find(|it| self.first[*it].is_named(name)).map(Slot::at),
         }
     }

@@ -20,6 +20,8 @@ use super::stake::{Exposure, NetPosition, Position};
 
 /// How many sizes fit in the row.
 const IN_ROW: usize = 16;
+/// Fetching the rest of this many positions is quicker than finding one of them.
+const FETCHED_WHOLE: usize = 6;
 
 /// In order of market. It is encoded as a list of positions.
 #[derive(Clone, Default)]
@@ -97,12 +99,17 @@ impl Positions {
         self.sizes.find(market).map_or(none, |index| self.at(index))
     }
 
-    pub(super) fn set(&mut self, Position { market, rank, size, cost, funded_to }: Position) {
+    /// Returns the position that it had.
+    #[inline]
+    pub(super) fn set(&mut self, new: &Position) -> Position {
+        let Position { market, rank, size, cost, funded_to } = *new;
         let (basis, is_open) = (Basis { cost, funded_to, rank }, size != Size::ZERO);
-        let place = self.sizes.set(PackedSize { size, market });
-        self.cost -= place.map_or(Usd::ZERO, |index| self.bases[index].cost);
-        self.cost += if is_open { cost } else { Usd::ZERO };
+        let place = self.sizes.find(market);
+        let old = place.map_or(Position { market, ..Position::default() }, |index| self.at(index));
+        self.sizes.put(place, PackedSize { size, market });
+        self.cost += if is_open { cost } else { Usd::ZERO } - old.cost;
         self.bases.put(place, is_open.then_some(basis));
+        old
     }
 
     /// Their exposure, given the `funding` that they have accrued.
@@ -142,19 +149,31 @@ impl Positions {
         self.bases.warm();
     }
 
-    /// Warms all that opening or closing a position in `market` would move.
+    /// Warms what setting a position in `market` changes. Opening or closing one moves all that follow it.
     #[inline]
-    pub(super) fn warm_from(&self, market: MarketId) {
-        let (Ok(index) | Err(index)) = self.sizes.find(market);
-        table::prefetch(&self.bases[index..]);
+    pub(super) fn warm_change(&self, market: MarketId, closes: bool) {
+        if self.len() <= FETCHED_WHOLE {
+            return self.bases.warm();
+        }
+        match self.sizes.find(market) {
+            Ok(index) if !closes => self.warm_at(index),
+            Ok(index) | Err(index) => table::prefetch(&self.bases[index..]),
+        }
     }
 
     #[inline]
     pub(super) fn warm_in(&self, market: MarketId) {
-        if let Ok(index) = self.sizes.find(market) {
-            table::prefetch(&self.sizes[index]);
-            table::prefetch(&self.bases[index]);
+        if self.len() <= FETCHED_WHOLE {
+            self.bases.warm();
+        } else if let Ok(index) = self.sizes.find(market) {
+            self.warm_at(index);
         }
+    }
+
+    #[inline(always)]
+    fn warm_at(&self, index: usize) {
+        table::prefetch(&self.sizes[index]);
+        table::prefetch(&self.bases[index]);
     }
 }
 
@@ -218,7 +237,7 @@ impl FromIterator<Position> for Positions {
         let all = all.into_iter();
         let bases = Inline::with_capacity(all.size_hint().0);
         let mut positions = Self { bases, ..Self::default() };
-        all.for_each(|position| positions.set(position));
+        all.for_each(|position| _ = positions.set(&position));
         positions
     }
 }
@@ -281,7 +300,7 @@ mod tests {
                     Size(if random.random_bool(share_open) { -1 - i64::from(rank) } else { 0 });
                 let (cost, funded_to) = (Usd(7 * size.wide()), FinePrice(rank.into()));
                 let position = Position { market, rank, size, cost, funded_to };
-                positions.set(position);
+                positions.set(&position);
                 map.insert(market, position);
                 map.retain(|_, it| it.size != Size::ZERO);
                 assert_eq!((positions.net(market).size, positions.get(market).cost), (size, cost));

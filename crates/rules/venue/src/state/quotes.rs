@@ -36,7 +36,7 @@ impl Quotes {
 
     #[inline(always)]
     pub fn get(&self, market: MarketId) -> Option<&Quote> {
-        self.list.get(market).filter(|it| !it.is_empty())
+        if self.len == 0 { None } else { self.list.get(market).filter(|it| !it.is_empty()) }
     }
 
     /// Runs `change` on the quote in `market`, or on an `empty` one.
@@ -88,7 +88,9 @@ impl Quotes {
 
     #[inline]
     pub fn warm_in(&self, market: MarketId) {
-        self.list.get(market).inspect(|quote| table::prefetch(*quote));
+        if self.list.is_spilled() {
+            self.list.get(market).inspect(|quote| table::prefetch(*quote));
+        }
     }
 }
 

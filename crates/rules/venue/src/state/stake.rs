@@ -13,7 +13,7 @@ use super::open_orders::Chain;
 use super::orders::{Order, Purpose};
 use crate::math::{
     FINE_UNIT, NARROW_BITS, RATE_BITS, fine_value_floor, is_narrow, magnitude, mul_div_ceil,
-    mul_remainder, narrow_ceil, narrow_floor, share_ceil, value_ceil, value_floor,
+    mul_remainder, narrow_ceil, narrow_floor, narrow_rounded, share_ceil, value_ceil, value_floor,
 };
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -218,9 +218,22 @@ impl NetPosition {
 }
 
 impl Quote {
+    /// It reserves nothing, and its market means nothing.
+    pub const NONE: Self = Self::empty(MarketId(0), Purpose::Trade);
+
     #[inline(always)]
-    pub fn empty(market: MarketId, purpose: Purpose) -> Self {
-        Self { market, purpose, ..Self::default() }
+    pub const fn empty(market: MarketId, purpose: Purpose) -> Self {
+        Self {
+            market,
+            orders: Chain { first: None, last: None },
+            open: 0,
+            void_before: 0,
+            void_change: None,
+            sizes: [Size::ZERO; 2],
+            notionals: [Usd::ZERO; 2],
+            purpose,
+            chosen_margin: 0,
+        }
     }
 
     #[inline(always)]
@@ -283,20 +296,57 @@ impl Quote {
     /// What `position` would need beyond the market's initial margin if all bids, or all asks, filled.
     #[inline(always)]
     pub fn reserved(&self, position: Size, market: &MarketState) -> Usd {
-        let ([bids, asks], [bid, asked]) =
-            (self.sizes.map(|it| it.0), self.notionals.map(|it| it.0));
-        if bids | asks | i64::from(self.chosen_margin) == 0 {
-            return Usd::ZERO;
+        match self.narrow_reserve(position, market) {
+            Some(it) => Usd(it.into()),
+            None => self.reserved_by_orders(position, market),
         }
-        if (bid | asked) >> NARROW_BITS == 0
-            && self.chosen_margin == 0
-            && let Some(it) =
-                narrow_reserve(position.0, (bids, bid as u64), (asks, asked as u64), market)
+    }
+
+    /// The same in 64 bits. There is none with a chosen margin, or past about $300 million.
+    #[inline(always)]
+    pub(super) fn narrow_reserve(&self, position: Size, market: &MarketState) -> Option<u64> {
+        if self.sizes[0].0 | self.sizes[1].0 | i64::from(self.chosen_margin) == 0 {
+            return Some(0);
+        }
+        let reserve = self.narrow_reserve_of_orders(position.0, market)?;
+        debug_assert_eq!(Usd(reserve.into()), self.reserved_by_orders(position, market));
+        Some(reserve)
+    }
+
+    /// It tests the range once, and must have an order on one side.
+    fn narrow_reserve_of_orders(&self, position: i64, market: &MarketState) -> Option<u64> {
+        let (mark, terms) = (market.mark().0, &market.terms);
+        let rate = terms.initial_margin.0.cast_unsigned();
+        let fee = terms.taker_fee.max(terms.maker_fee).0.cast_unsigned();
+        let (held, [buys, sells]) =
+            (position.unsigned_abs(), [self.sizes[0].0, self.sizes[1].0].map(i64::cast_unsigned));
+        if (self.notionals[0].0 | self.notionals[1].0) >> NARROW_BITS != 0
+            || (held | buys | sells) >> 62
+                | (rate | fee) >> RATE_BITS
+                | u64::from(self.chosen_margin)
+                != 0
+            || !is_narrow(held.wrapping_add(buys.max(sells)), mark)
         {
-            debug_assert_eq!(Usd(it.into()), self.reserved_by_orders(position, market));
-            return Usd(it.into());
+            return None;
         }
-        self.reserved_by_orders(position, market)
+        let terms = NarrowTerms { mark, rate, fee };
+        let mut worst = self.needed_if_filled(buys == 0, position, terms);
+        if buys != 0 && sells != 0 {
+            worst = worst.max(self.needed_if_filled(true, position, terms));
+        }
+        Some(if held == 0 { worst } else { worst.saturating_sub(terms.initial(position)) })
+    }
+
+    /// The margin, fees and loss of `position` if all asks, or all bids, filled.
+    #[inline(always)]
+    fn needed_if_filled(&self, is_ask: bool, position: i64, terms: NarrowTerms) -> u64 {
+        let side = usize::from(is_ask);
+        let (size, notional) = (self.sizes[side].0, self.notionals[side].0 as u64);
+        let value = narrow_rounded(size.cast_unsigned(), terms.mark, is_ask);
+        let (paid, got) = select_unpredictable(is_ask, (value, notional), (notional, value));
+        let then = position.wrapping_add(select_unpredictable(is_ask, size.wrapping_neg(), size));
+        (terms.initial(then).wrapping_add(narrow_ceil(notional, terms.fee)))
+            .wrapping_add(paid.saturating_sub(got))
     }
 
     #[inline(never)]
@@ -322,32 +372,19 @@ impl Quote {
     }
 }
 
-/// [`Quote::reserved`] without a chosen margin, for each side's size and notional. It tests the range once, and has no branch
-/// after that. There is none past about $300 million.
-fn narrow_reserve(
-    position: i64,
-    (bids, bid): (i64, u64),
-    (asks, asked): (i64, u64),
-    market: &MarketState,
-) -> Option<u64> {
-    let (mark, terms) = (market.mark().0, &market.terms);
-    let rate = terms.initial_margin.0.cast_unsigned();
-    let fee = terms.taker_fee.max(terms.maker_fee).0.cast_unsigned();
-    let (held, buys, sells) = (position.unsigned_abs(), bids.cast_unsigned(), asks.cast_unsigned());
-    let most = held.wrapping_add(buys.max(sells));
-    if (held | buys | sells) >> 62 != 0 || (rate | fee) >> RATE_BITS != 0 || !is_narrow(most, mark)
-    {
-        return None;
+/// A market's mark, initial margin and highest fee, once they are known to be in range.
+#[derive(Clone, Copy)]
+struct NarrowTerms {
+    mark: u64,
+    rate: u64,
+    fee: u64,
+}
+
+impl NarrowTerms {
+    #[inline(always)]
+    fn initial(self, size: i64) -> u64 {
+        narrow_ceil(narrow_ceil(size.unsigned_abs(), self.mark), self.rate)
     }
-    let initial = |size: i64| narrow_ceil(narrow_ceil(size.unsigned_abs(), mark), rate);
-    let needed = |size: i64, notional: u64, loss: u64| {
-        let sum = initial(position.wrapping_add(size)).wrapping_add(narrow_ceil(notional, fee));
-        select_unpredictable(size != 0, sum.wrapping_add(loss), 0)
-    };
-    let buying = needed(bids, bid, bid.saturating_sub(narrow_floor(buys, mark)));
-    let selling =
-        needed(asks.wrapping_neg(), asked, narrow_ceil(sells, mark).saturating_sub(asked));
-    Some(buying.max(selling).saturating_sub(initial(position)))
 }
 
 impl Stake {
@@ -413,9 +450,12 @@ fn a_stake_needs_the_same_in_64_bits_on_both_sides_of_each_edge() {
         market.terms.maintenance_margin = Rate(any(21));
         let position = Position { size: position, ..Position::default() };
         assert_eq!(position.exposure(&market), position.net().wide_exposure(&market));
-        let position = position.size;
-        narrow +=
-            u32::from(narrow_reserve(position.0, (quote.sizes[0].0, 0), (0, 0), &market).is_some());
+        let position = Position { cost: Usd((any(59) - any(59)).into()), ..position };
+        let small = super::exposure64::Exposure64::of_stake(&position, &quote, &market);
+        let wide = Stake { position, quote }.exposure(&market);
+        assert_eq!(small, super::exposure64::Exposure64::of(&wide));
+        (quote.sizes[1], quote.notionals) = Default::default();
+        narrow += u32::from(quote.narrow_reserve(position.size, &market).is_some());
     }
     assert!((10_000..40_000).contains(&narrow), "{narrow}");
 }

@@ -154,11 +154,10 @@ impl From<Refusal> for NotNow {
 impl Admitted {
     /// Keeps its room. Its outcomes, grants, amendments and sequels must have been taken.
     pub fn emptied(mut self) -> Self {
-        if self.requests.list.capacity() > KEPT_MAX {
+        if self.requests.edits.capacity().max(self.requests.orders.capacity()) > KEPT_MAX {
             return Self::default();
         }
-        self.requests.list.clear();
-        self.requests.routes.clear();
+        self.requests.clear();
         self.removals.clear();
         Self { added_orders: 0, ..self }
     }
@@ -285,7 +284,7 @@ impl<'a, 'b> Admission<'a, 'b> {
                 order: order @ NewOrder { reduce_only: false, trigger: None, .. },
             } if can_rest(&order) => {
                 let plain = NewOrder { reduce_only: false, trigger: None, ..order };
-                let result = self.place_inline(signer, plain, Tags::default())?;
+                let result = self.place_inline(plain, Tags::default())?;
                 push_with(results, || result);
             }
             Instruction::Cancel { order } => {
@@ -306,7 +305,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         command: &[Instruction],
     ) -> Answer {
         match *instruction {
-            Instruction::Place { order } => self.place(signer, order, Tags::default()),
+            Instruction::Place { order } => self.place(order, Tags::default()),
             Instruction::PlaceWith { order, ref options } => {
                 self.place_with(signer, order, options)
             }
@@ -335,15 +334,22 @@ impl<'a, 'b> Admission<'a, 'b> {
             return Err(NotNow::Waits);
         }
         let (account, now) = (&self.owner.account, self.owner.shared.now);
-        let why = account.why_void(order).or_else(|| account.why_ended(order, now));
+        let void = if account.has_void_orders() { account.why_void(order) } else { None };
+        debug_assert!(void == account.why_void(order));
+        let why = void.or_else(|| account.why_ended(order, now));
         let Some(change) = why else { return Ok(Some(slot)) };
         self.cancel(slot, change);
         Ok(None)
     }
 
     /// Whether an order in flight is this one, or could change it.
-    #[inline]
+    #[inline(always)]
     pub fn must_wait_for(&self, order: &Order) -> bool {
+        debug_assert!(!self.in_flight.sent.is_empty() || !self.may_be_changed(order));
+        !self.in_flight.sent.is_empty() && self.may_be_changed(order)
+    }
+
+    fn may_be_changed(&self, order: &Order) -> bool {
         let NewOrder { market, side, reduce_only, .. } = order.terms;
         // The fill that closes a position ends its exits, and the entries that those protect.
         let protects = Purpose::Exit { side: side.opposite(), is_protective: true };
@@ -384,13 +390,13 @@ impl<'a, 'b> Admission<'a, 'b> {
     }
 
     #[inline(never)]
-    pub fn place(&mut self, signer: &Key, order: NewOrder, tags: Tags) -> Answer {
-        self.place_inline(signer, order, tags)
+    pub fn place(&mut self, order: NewOrder, tags: Tags) -> Answer {
+        self.place_inline(order, tags)
     }
 
     /// Inlined where the order is known to be plain, it loses the branches that such an order never takes.
     #[inline(always)]
-    fn place_inline(&mut self, signer: &Key, order: NewOrder, tags: Tags) -> Answer {
+    fn place_inline(&mut self, order: NewOrder, tags: Tags) -> Answer {
         let market = self.owner.shared.listings.market(order.market)?;
         check_form(&order, market)?;
         self.owner.account.key.require_market(order.market)?;
@@ -413,8 +419,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         } else {
             self.send(ticket, None)?;
         }
-        if (order.trigger.is_some() || can_rest(&order)) && self.is_agent(signer) {
-            self.owner.options().of_agents.set(id, *signer);
+        if let Sender::Agent(agent) = self.sender
+            && (order.trigger.is_some() || can_rest(&order))
+        {
+            self.owner.options().of_agents.set(id, agent);
         }
         Ok(placed(&ticket, &Taken::default()))
     }
@@ -444,10 +452,10 @@ impl<'a, 'b> Admission<'a, 'b> {
         let best = self.books[order.market].depth.best_price(order.side.opposite());
         let may_fill = !can_rest(order) || best.is_some_and(|it| is_within(order.side, it, limit));
         let (replaced, amends) = replaces.unzip();
-        let mut spare = Usd::ZERO;
+        let (mut spare, mut extra) = (Usd::ZERO, None);
         if !order.reduce_only {
             self.check_value(&ticket)?;
-            spare = self.check_margin(order, limit, replaced)?;
+            (spare, extra) = self.check_margin(order, limit, replaced)?;
         }
         let is_recorded = replaced.is_none() && can_rest(order);
         let (mut claim, is_early) = (Usd::ZERO, self.may_go_early(order, limit));
@@ -457,7 +465,8 @@ impl<'a, 'b> Admission<'a, 'b> {
             if !order.reduce_only {
                 self.owner.account.expect_orders(self.instructions_left);
             }
-            self.owner.account.add_order(&Order::new(ticket, arrival, None), &shared.listings);
+            let order = Order::new(ticket, arrival, None);
+            self.owner.account.add_valued_order(&order, extra, &shared.listings);
         } else {
             let rate = self.owner.account.quote(order.market).initial_margin(market);
             claim = margin_bound(order, limit, replaced, (market, rate));
@@ -503,7 +512,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         self.in_flight.granted += grant;
         let (arrival, head_start) =
             (self.arrival(false), if is_early { self.round.places } else { 0 });
-        self.out.requests.send(market, [may_fill, is_early], || Incoming {
+        self.out.requests.send((self.source.command, market), [may_fill, is_early], || Incoming {
             account: self.owner.id,
             key: self.owner.account.key,
             ticket,
@@ -530,14 +539,14 @@ impl<'a, 'b> Admission<'a, 'b> {
         if self.in_flight.unsettled.contains(&market) { NotNow::Waits } else { refusal.into() }
     }
 
-    /// Returns the margin that no earlier order may need, unless this one only reduces.
+    /// Returns the margin that no earlier order may need and what this one adds to the reserve, unless it only reduces.
     #[inline(always)]
     fn check_margin(
         &mut self,
         order: &NewOrder,
         limit: Price,
         replaced: Option<&Order>,
-    ) -> Result<Usd, NotNow> {
+    ) -> Result<(Usd, Option<Usd>), NotNow> {
         let listings = &self.owner.shared.listings;
         let (market, account) = (&listings[order.market], &self.owner.account);
         let (before, position) = (account.quote(order.market), account.net(order.market));
@@ -546,7 +555,7 @@ impl<'a, 'b> Admission<'a, 'b> {
         let needs = needs_margin(order, limit, &mut quote, position, market);
         let is_unsettled = self.in_flight.unsettled.contains(&order.market);
         if !needs.map_err(|it| self.once_settled(order.market, it))? && !is_unsettled {
-            return Ok(Usd::ZERO);
+            return Ok((Usd::ZERO, None));
         }
         let extra = quote.reserved(position.size, market) - before.reserved(position.size, market);
         let treasury = self.treasury;
@@ -554,9 +563,9 @@ impl<'a, 'b> Admission<'a, 'b> {
             let staged = self.owner.staged();
             staged.available(treasury, &staged.account.exposure(listings))
         });
-        let spare = available - self.owner.account.exposure(listings).required() - extra;
+        let spare = available - self.owner.account.required(listings) - extra;
         if spare >= self.in_flight.claimed {
-            return Ok(spare + extra - self.in_flight.claimed);
+            return Ok((spare + extra - self.in_flight.claimed, Some(extra)));
         }
         if is_unsettled || spare + self.in_flight.may_free >= Usd::ZERO {
             return Err(NotNow::Waits);

@@ -13,6 +13,7 @@ use super::matcher::{Company, Matcher};
 use super::participant::Participant;
 use crate::math::{divide, magnitude, mul_div_ceil, share_floor, value_floor};
 use crate::parts::Treasury;
+use crate::scopes::AccountRef;
 use crate::state::account::AccountId;
 use crate::state::collections::push_with;
 use crate::state::listings::is_within;
@@ -45,6 +46,18 @@ struct Share {
     unrealised: Usd,
 }
 
+/// One side of a deal, and what it would leave its participant with.
+#[derive(Clone, Copy)]
+struct Cleared<'a> {
+    deal: &'a Deal,
+    side: Side,
+    place: usize,
+    after: &'a Stake,
+    cash: Usd,
+    reduces: bool,
+    pays_rebate: bool,
+}
+
 impl Share {
     /// Whether it covers a change in `cash`, and one in exposure from `before` to `after`. Gains count
     /// only against this share of a net loss, and cash that comes in bears any deficit's cut.
@@ -66,8 +79,7 @@ impl Matcher<'_> {
         side: Side,
         is_reserved: bool,
     ) -> Result<bool, Refusal> {
-        let (market, treasury, account) = (self.market, self.treasury, self.account(party.id));
-        let place = self.join(party.id);
+        let (market, place) = (self.market, self.join(party.id));
         let held = self.sheet.participants[place].stake.position.net();
         let reduces = magnitude(deal.size) <= held.reducible(side);
         if !reduces && market.status == MarketStatus::ReduceOnly {
@@ -79,15 +91,29 @@ impl Matcher<'_> {
         if reduces && !pays_rebate && is_within(side, deal.price, market.mark()) {
             return Ok(false);
         }
-        let (participant, start) = self.judged(place);
+        let participant = &self.sheet.participants[place];
         let mut after = participant.stake;
         let funding = after.position.take_funding(market);
         let realised = after.position.trade(side.signed(deal.size), deal.cost(side));
         if is_reserved {
             after.quote.reserve(side, -deal.size, deal.price);
         }
-        let (cash, here) =
-            (participant.cash + funding + realised - party.fee, after.exposure(market));
+        let cash = participant.cash + funding + realised - party.fee;
+        let fill = Cleared { deal, side, place, after: &after, cash, reduces, pays_rebate };
+        if self.is_covered(place, &after, cash) {
+            debug_assert_eq!(self.clear_in_full(fill), Ok(false));
+            return Ok(false);
+        }
+        self.clear_in_full(fill)
+    }
+
+    #[inline(never)]
+    fn clear_in_full(&mut self, fill: Cleared) -> Result<bool, Refusal> {
+        let Cleared { deal, side, place, after, cash, reduces, pays_rebate } = fill;
+        let (market, treasury, id) =
+            (self.market, self.treasury, self.sheet.participants[place].id);
+        let (account, here) = (self.account(id), after.exposure(market));
+        let (participant, start) = self.judged(place);
         if let Some(share) = &start.share {
             let share = Share { spare: share.spare + participant.granted, ..*share };
             if share.covers(treasury, cash - participant.cash_before, &start.here, &here) {
@@ -106,7 +132,7 @@ impl Matcher<'_> {
         if loss <= Usd::ZERO {
             return Ok(may_overpay);
         }
-        let standing = self.standing(party.id);
+        let standing = self.standing(id);
         let withheld = account.with_staged(|it| it.withheld_credit());
         let (equity, now) = (standing.worse_equity() - withheld, &standing.exposure);
         let change = cash + then.funding + then.unrealised - standing.balance;
@@ -144,7 +170,7 @@ impl Matcher<'_> {
     #[inline]
     fn judged(&mut self, place: usize) -> (&Participant, &Start) {
         let start = self.sheet.participants[place].start.unwrap_or_else(|| {
-            let start = self.start_of(self.sheet.participants[place].id);
+            let start = self.start_of(&self.sheet.participants[place]);
             push_with(&mut self.sheet.starts, || start);
             self.sheet.starts.len() as u32 - 1
         });
@@ -152,16 +178,15 @@ impl Matcher<'_> {
         (&self.sheet.participants[place], &self.sheet.starts[start as usize])
     }
 
-    #[inline(always)]
-    fn start_of(&self, id: AccountId) -> Start {
+    fn start_of(&self, &Participant { id, start64, .. }: &Participant) -> Start {
         let owner = self.account(id);
-        let whole = owner.account.exposure(&self.shared.listings);
+        let whole = match start64 {
+            Some(place) => self.sheet.starts64[place as usize].whole.wide(),
+            None => owner.account.exposure(&self.shared.listings),
+        };
         let here = owner.account.exposure_in(self.market);
         let mut start = Start { here, elsewhere: whole - here, share: None };
-        let Company::Shared { markets, grants, .. } = self.company else { return start };
-        let grant = grants.binary_search_by_key(&id, |it| it.account).ok().map(|it| &grants[it]);
-        let (incoming, granted) = grant.map_or((0, Usd::ZERO), |it| (it.markets, it.total));
-        let count = markets.min(owner.account.quote_count() + incoming);
+        let (count, granted) = self.sharers(&owner);
         if count > 1 {
             let available = owner.with_staged(|it| it.available(self.treasury, &whole));
             // Each market bears a shortfall whole.
@@ -170,5 +195,15 @@ impl Matcher<'_> {
             start.share = Some(Share { spare: spare.min(divide(spare, count)), unrealised });
         }
         start
+    }
+
+    /// At most how many markets of this pass may change an account, and what admission has kept back for them.
+    #[inline(always)]
+    pub(super) fn sharers(&self, owner: &AccountRef) -> (usize, Usd) {
+        let Company::Shared { markets, grants, .. } = self.company else { return (1, Usd::ZERO) };
+        let grant = grants.binary_search_by_key(&owner.id, |it| it.account).ok();
+        let (incoming, granted) =
+            grant.map_or((0, Usd::ZERO), |it| (grants[it].markets, grants[it].total));
+        (markets.min(owner.account.quote_count() + incoming), granted)
     }
 }

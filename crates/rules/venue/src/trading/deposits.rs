@@ -25,6 +25,9 @@ pub(crate) fn order_deposit(open: u32) -> Usd {
 /// Refuses unless an account may have so many `open` orders, and the venue so many `in_all`.
 #[inline]
 pub(super) fn check_room(open: usize, in_all: usize) -> Result<(), Refusal> {
+    if open <= ACCOUNT_ORDERS_MAX && in_all <= VENUE_ORDERS_MAX {
+        return Ok(());
+    }
     Refusal::unless_within("open orders", open, ACCOUNT_ORDERS_MAX)?;
     Refusal::unless_within("orders at the venue", in_all, VENUE_ORDERS_MAX)
 }

@@ -18,13 +18,18 @@ pub(super) fn check_form(order: &NewOrder, market: &MarketState) -> Result<(), R
         return Err(Refusal::MarketDelisted);
     }
     check_size(order.size, market)?;
-    limit_of(order.kind).map_or(Ok(()), |price| check_limit(price, market))?;
+    if let Some(price) = limit_of(order.kind) {
+        check_limit(price, market)?;
+    }
     if let OrderKind::Market { slippage } = order.kind
         && !(Rate::ZERO..=Rate::ONE).contains(&slippage)
     {
         return Err(Refusal::out_of_range("slippage"));
     }
-    order.trigger.map(trigger_mark).map_or(Ok(()), check_price)
+    match order.trigger {
+        Some(trigger) => check_price(trigger_mark(trigger)),
+        None => Ok(()),
+    }
 }
 
 #[inline(always)]

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use wire::{Event, MarketId, OrderId, Usd};
 
 use super::clearing::{Grant, Start};
+use super::covering::Start64;
 use super::lookahead::Lookahead;
 use super::options::Sequel;
 use super::participant::Participant;
@@ -28,6 +29,8 @@ use crate::state::stake::NetPosition;
 
 /// Searching this many is quicker than keeping an index.
 const SEARCHED_MAX: usize = 8;
+/// Few markets have so many participants in a pass that two of them share one of this many buckets.
+const BUCKETS: usize = 512;
 
 /// What a market cannot decide while others are matching. It is tried again once it is alone.
 #[derive(Debug)]
@@ -66,12 +69,13 @@ pub(super) struct Sheet {
     pub markets: Range<usize>,
     pub events: Vec<Event>,
     pub participants: Vec<Participant>,
-    /// The accounts and places of those that must settle, so that sorting them reads little.
-    pub changed: Vec<(AccountId, u32)>,
-    /// The current market's first few participants, which are searched, and the places of all later ones.
-    ids: Vec<AccountId>,
+    pub changed: Vec<Changed>,
+    /// The places of the current market's participants. One whose bucket was taken is in `by_account`.
+    buckets: Buckets,
     by_account: HashMap<(MarketId, AccountId), u32>,
-    /// How the current market's participants stood, for those that it has judged.
+    /// How participants stood, for those that were judged in 64 bits.
+    pub starts64: Vec<Start64>,
+    /// The same for those of the current market that were judged in full.
     pub starts: Vec<Start>,
     /// Where each changed order is among its participant's, but for the first few.
     by_order: HashMap<OrderId, u32>,
@@ -91,6 +95,22 @@ pub(super) struct Sheet {
     pub lookahead: Lookahead,
 }
 
+/// A participant that must settle. These are kept apart, so that sorting them reads little.
+pub(super) struct Changed {
+    pub account: AccountId,
+    pub place: u32,
+    pub start64: Option<u32>,
+}
+
+/// A bucket is free unless it names a place of the current market, so none is ever cleared.
+struct Buckets(Box<[u32; BUCKETS]>);
+
+impl Default for Buckets {
+    fn default() -> Self {
+        Self(Box::new([u32::MAX; _]))
+    }
+}
+
 impl Sheet {
     /// Forgets the last pass, and keeps its room. The thread that fills it next does this, since most of it is likely
     /// to be in that thread's cache.
@@ -101,6 +121,7 @@ impl Sheet {
         }
         self.participants.clear();
         self.changed.clear();
+        self.starts64.clear();
         self.by_account.clear();
         self.by_order.clear();
         self.funding_dust.clear();
@@ -151,15 +172,17 @@ impl<'a> Matcher<'a> {
     /// Ends the market's part in the pass.
     #[inline]
     pub(super) fn finish(self) {
-        let Sheet { participants, changed, starts, ids, .. } = self.sheet;
-        starts.clear();
-        if !ids.is_empty() {
-            self.book.trades.warm(1);
+        let Sheet { participants, changed, starts, .. } = self.sheet;
+        if participants.len() == self.first_participant {
+            return;
         }
-        ids.clear();
+        starts.clear();
+        self.book.trades.warm(1);
         let own =
             participants[self.first_participant..].iter().zip(self.first_participant as u32..);
-        changed.extend(own.filter(|it| it.0.has_changed()).map(|(it, place)| (it.id, place)));
+        for (it, place) in own.filter(|it| it.0.has_changed()) {
+            changed.push(Changed { account: it.id, place, start64: it.start64 });
+        }
     }
 
     #[inline]
@@ -175,29 +198,41 @@ impl<'a> Matcher<'a> {
         Some(&self.sheet.participants[self.place_of(id)?])
     }
 
-    #[inline]
+    #[inline(always)]
     fn place_of(&self, id: AccountId) -> Option<usize> {
-        match self.sheet.ids.iter().position(|it| *it == id) {
-            Some(place) => Some(self.first_participant + place),
-            None if self.sheet.ids.len() < SEARCHED_MAX => None,
-            None => self.sheet.by_account.get(&(self.id(), id)).map(|place| *place as usize),
-        }
+        let (place, holder) = self.in_bucket_of(id)?;
+        if holder == id { Some(place) } else { self.place_past_bucket(id) }
+    }
+
+    /// The place and the account of the participant that has an account's bucket.
+    #[inline(always)]
+    fn in_bucket_of(&self, id: AccountId) -> Option<(usize, AccountId)> {
+        let place = self.sheet.buckets.0[id.0 as usize % BUCKETS] as usize;
+        let holder = self.sheet.participants.get(place).filter(|_| place >= self.first_participant);
+        Some((place, holder?.id))
+    }
+
+    #[inline(never)]
+    fn place_past_bucket(&self, id: AccountId) -> Option<usize> {
+        self.sheet.by_account.get(&(self.id(), id)).map(|place| *place as usize)
     }
 
     /// The place on the sheet of an account, which is added if it has none.
-    #[inline]
+    #[inline(always)]
     pub(super) fn join(&mut self, id: AccountId) -> usize {
         self.place_of(id).unwrap_or_else(|| self.add_participant(id))
     }
 
+    #[inline(never)]
     fn add_participant(&mut self, id: AccountId) -> usize {
-        let (market, Sheet { participants, ids, by_account, .. }) = (self.id(), &mut *self.sheet);
-        match ids.len() < SEARCHED_MAX {
-            true => ids.push(id),
-            false => _ = by_account.insert((market, id), participants.len() as u32),
+        let (market, place) = (self.id(), self.sheet.participants.len());
+        match self.in_bucket_of(id) {
+            Some(_) => _ = self.sheet.by_account.insert((market, id), place as u32),
+            None => self.sheet.buckets.0[id.0 as usize % BUCKETS] = place as u32,
         }
-        push_with(participants, || Participant::new(id, &self.traders.accounts[id], market));
-        participants.len() - 1
+        let account = &self.traders.accounts[id];
+        push_with(&mut self.sheet.participants, || Participant::new(id, account, market));
+        place
     }
 
     #[inline]

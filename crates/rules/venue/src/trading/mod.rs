@@ -3,7 +3,7 @@
 //! 1. Accounts check their instructions (`admission`), and send `requests` to the markets.
 //! 2. In a `pass` of the markets, each one's `matcher` meets `incoming` orders with its book
 //!    (`matching`). It only reads accounts, so it is `clearing` that keeps markets from spending the
-//!    same margin, and `fills` and `resting` note what each `participant` is left with.
+//!    same margin, most often by the short path of `covering`. `fills` and `resting` note what each `participant` is left with.
 //! 3. Accounts take that over (`settling`).
 //!
 //! `triggers` fires the orders that are held as stops, `voiding` cancels many at once, and `exits`
@@ -17,6 +17,7 @@ mod amendment;
 pub(crate) mod backlog;
 mod brackets;
 pub(crate) mod clearing;
+mod covering;
 pub(crate) mod deposits;
 mod exits;
 pub(crate) mod fees;

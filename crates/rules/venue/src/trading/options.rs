@@ -61,7 +61,7 @@ impl Admission<'_, '_> {
         }
 
         let is_attached = OrderOptions { group: None, ..*options } != OrderOptions::default();
-        let result = self.place(signer, order, Tags { group: options.group, is_attached })?;
+        let result = self.place(order, Tags { group: options.group, is_attached })?;
         let InstructionResult::Placed { order: id, .. } = result else {
             unreachable!("an order that is not refused is placed")
         };

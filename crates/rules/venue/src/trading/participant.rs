@@ -26,8 +26,9 @@ pub(super) struct Participant {
     pub exits_ended: [u64; 2],
     /// The margin that was kept back for its orders that have come in so far.
     pub granted: Usd,
-    /// Its place among the sheet's starts, once it has been judged.
+    /// Its places among the sheet's starts, once it has been judged.
     pub start: Option<u32>,
+    pub start64: Option<u32>,
 }
 
 impl Participant {
@@ -46,6 +47,7 @@ impl Participant {
             exits_ended: [0; 2],
             granted: Usd::ZERO,
             start: None,
+            start64: None,
         }
     }
 

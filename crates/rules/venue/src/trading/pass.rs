@@ -51,7 +51,7 @@ pub(crate) trait Job: Send {
     fn list_demands(&self, _: &mut Vec<Demand>) {}
 }
 
-/// Where a job goes, and its turn there, which no other job of the pass has.
+/// Where a job goes. A market does its jobs in the order in which they are listed.
 #[derive(Clone, Copy)]
 pub(super) struct Route {
     pub market: MarketId,
@@ -59,7 +59,6 @@ pub(super) struct Route {
     pub steps: u8,
     /// Whether it is offered a turn before all that are not.
     pub is_early: bool,
-    pub turn: u32,
 }
 
 type Routed<'a, J> = (Route, &'a mut J);
@@ -81,10 +80,6 @@ fn steps_of<J>(jobs: &[Routed<J>]) -> usize {
     jobs.iter().map(|it| usize::from(it.0.steps)).sum()
 }
 
-fn sort<J>(jobs: &mut [Routed<J>]) {
-    sort_by_number(jobs, |(route, _)| u64::from(route.market.0) << 32 | u64::from(route.turn));
-}
-
 fn is_same_market<J>(one: &Routed<J>, next: &Routed<J>) -> bool {
     one.0.market == next.0.market
 }
@@ -97,8 +92,8 @@ impl Exchange<'_> {
         jobs: &mut [J],
         work: impl Fn(&mut Matcher, &mut J) -> Result<(), Contested> + Sync,
     ) {
-        let routed = jobs.iter_mut().zip(0..).map(|(job, turn)| {
-            (Route { market: job.market(), steps: job.steps().max(1), is_early: false, turn }, job)
+        let routed = jobs.iter_mut().map(|job| {
+            (Route { market: job.market(), steps: job.steps().max(1), is_early: false }, job)
         });
         self.run_pass(context, routed.collect(), None, work);
     }
@@ -146,8 +141,6 @@ impl Exchange<'_> {
             (sheets, jobs) = self.match_together(context, jobs, grants.unwrap_or_default(), &work);
             sheets.iter_mut().for_each(|sheet| replies.append(&mut sheet.replies));
             self.settle(context, sheets, grants.is_some() && jobs.is_empty());
-        } else {
-            sort(&mut jobs);
         }
         for jobs in jobs.chunk_by_mut(is_same_market) {
             self.in_market(context, jobs[0].0.market, |matcher| {
@@ -198,7 +191,7 @@ fn divide<'j, J>(
     markets: usize,
 ) -> (Vec<Shard<'j, J>>, usize) {
     if context.runner.shards(steps / STEPS_PER_MICROSECOND) == 1 {
-        sort(&mut jobs);
+        sort_by_number(&mut jobs, |(route, _)| route.market.0);
         let busy = jobs.chunk_by(is_same_market).count();
         return (vec![(0..markets, jobs)], busy);
     }
@@ -229,7 +222,7 @@ impl Pass<'_> {
     ) {
         let Self { shared, treasury, traders, allowance, grants, markets, .. } = *self;
         sheet.clear();
-        sort(jobs);
+        sort_by_number(jobs, |(route, _)| route.market.0);
         let (mut later, mut first, mut start) = (books, sheet.markets.start, 0);
         while let Some((Route { market, .. }, _)) = jobs.get(start) {
             let (market, count) =
@@ -301,19 +294,19 @@ fn warm_ahead<J: Job>(jobs: &[Routed<J>], place: usize, matcher: &Matcher, later
         #[inline(always)]
         |stage, place| {
             let (route, job) = &jobs[place];
-            let book = book_of(route.market, (matcher.id(), matcher.book), later);
+            let book = || book_of(route.market, (matcher.id(), matcher.book), later);
             let is_busy = || place >= BUSY_FROM && jobs[place - BUSY_FROM].0.market == route.market;
             match stage {
                 0 => {
                     table::prefetch::<J>(job);
-                    table::prefetch(&book.depth);
+                    table::prefetch(&book().depth);
                     if route.steps > 1 {
-                        book.warm_for_trade();
+                        book().warm_for_trade();
                         table::prefetch(&matcher.shared.listings[route.market]);
                     }
                 }
                 _ if stage <= J::BOOK_STAGES && route.steps == 1 && is_busy() => {}
-                _ => job.warm(stage - 1, route.steps, book, matcher.traders),
+                _ => job.warm(stage - 1, route.steps, book(), matcher.traders),
             }
         },
     );

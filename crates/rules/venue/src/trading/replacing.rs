@@ -10,23 +10,26 @@ use super::admission::{Admission, NotNow};
 use super::form::can_rest;
 use crate::state::listings::is_within;
 
-pub(super) type Markets = SmallVec<[MarketId; 8]>;
+pub(super) type Markets = SmallVec<[MarketId; 16]>;
 
 impl Admission<'_, '_> {
     /// The markets in which a command both removes and adds quotes. It waits whole if an earlier
     /// command could otherwise make it stop between the two.
     pub(super) fn markets_replaced_by(&self, command: &[Instruction]) -> Result<Markets, NotNow> {
         let (mut removed, mut quoted, mut may_stop) = (Markets::new(), Markets::new(), false);
-        if command.len() < 2 || command.iter().all(|it| matches!(it, Instruction::Cancel { .. })) {
+        if command.len() < 2
+            || command.iter().all(|it| matches!(it, Instruction::Cancel { .. }))
+            || command.iter().all(|it| matches!(it, Instruction::Place { .. }))
+        {
             return Ok(removed);
         }
         let account = &self.owner.account;
         for instruction in command {
             let price = match *instruction {
-                Instruction::Place { order } | Instruction::PlaceWith { order, .. } => {
-                    quoted.extend(
-                        (can_rest(&order) && order.trigger.is_none()).then_some(order.market),
-                    );
+                Instruction::Place { ref order } | Instruction::PlaceWith { ref order, .. } => {
+                    if can_rest(order) && order.trigger.is_none() {
+                        quoted.push(order.market);
+                    }
                     continue;
                 }
                 Instruction::CancelAll { market } => {

@@ -15,6 +15,7 @@ use super::own_orders::Sender;
 use super::pass::{Job, Route};
 use crate::parts::{Shared, Traders};
 use crate::scopes::{AccountMut, Exchange};
+use crate::sorting::sort_by_number;
 use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::collections::push_with;
@@ -26,8 +27,6 @@ use crate::state::stops::{Due, Held, HeldKey};
 
 /// An order that is likely to fill takes about as long as this many that only rest.
 const TAKER_STEPS: u8 = 5;
-/// The turn of the block's first instruction. Edits have the turns before it.
-const FIRST_ORDER: u32 = 1 << 31;
 
 pub(super) enum Request {
     Edit(MarketId, Edit),
@@ -87,42 +86,78 @@ pub(super) struct Reply {
 /// them reads little.
 #[derive(Default)]
 pub(super) struct Requests {
-    pub list: Vec<Request>,
-    pub routes: Vec<Route>,
+    pub edits: Vec<Request>,
+    pub orders: Vec<Request>,
+    edit_routes: Vec<Route>,
+    order_routes: Vec<Route>,
+    /// For each command that has sent orders: its place in the block, and how many.
+    batches: Vec<(u32, u32)>,
     /// The place in the block of the instruction that is making them.
     pub place: u32,
 }
 
+/// Lists the requests of some shards by their turns: the edits in order of account, and then the orders as the block has them.
+pub(super) fn route<'a>(
+    shards: impl Iterator<Item = &'a mut Requests>,
+    room: usize,
+) -> Vec<(Route, &'a mut Request)> {
+    let (mut jobs, mut batches) = (Vec::with_capacity(room), vec![]);
+    for shard in shards {
+        jobs.extend(shard.edit_routes.iter().copied().zip(&mut shard.edits));
+        let (mut routes, mut orders) = (&shard.order_routes[..], &mut shard.orders[..]);
+        batches.extend(shard.batches.iter().map(|&(command, count)| {
+            let own = ..count as usize;
+            let own = routes.split_off(own).zip(orders.split_off_mut(own));
+            (command, own.expect("they were counted"))
+        }));
+    }
+    sort_by_number(&mut batches, |(command, _)| *command);
+    for (_, (routes, orders)) in batches {
+        jobs.extend(routes.iter().copied().zip(orders));
+    }
+    jobs
+}
+
 impl Requests {
-    /// Adds them to `jobs`. Edits take their turns in this order, which is that of their accounts.
-    pub fn route<'a>(&'a mut self, jobs: &mut Vec<(Route, &'a mut Request)>) {
-        let routes = self.routes.iter().zip(jobs.len() as u32..);
-        let routes = routes.map(|(route, place)| Route { turn: route.turn.max(place), ..*route });
-        jobs.extend(routes.zip(&mut self.list));
+    pub fn len(&self) -> usize {
+        self.edits.len() + self.orders.len()
+    }
+
+    /// Keeps its room.
+    pub fn clear(&mut self) {
+        self.edits.clear();
+        self.orders.clear();
+        self.edit_routes.clear();
+        self.order_routes.clear();
+        self.batches.clear();
     }
 
     #[inline(always)]
     pub fn edit(&mut self, market: MarketId, edit: Edit) {
-        self.routes.push(Route { market, steps: 1, is_early: true, turn: 0 });
-        push_with(&mut self.list, || Request::Edit(market, edit));
+        self.edit_routes.push(Route { market, steps: 1, is_early: true });
+        push_with(&mut self.edits, || Request::Edit(market, edit));
     }
 
     #[inline(always)]
     pub fn send(
         &mut self,
-        market: MarketId,
+        (command, market): (u32, MarketId),
         [may_fill, is_early]: [bool; 2],
         order: impl FnOnce() -> Incoming,
     ) {
+        match self.batches.last_mut() {
+            Some((last, count)) if *last == command => *count += 1,
+            _ => self.batches.push((command, 1)),
+        }
         let steps = if may_fill { TAKER_STEPS } else { 1 };
-        self.routes.push(Route { market, steps, is_early, turn: FIRST_ORDER + self.place });
-        push_with(&mut self.list, || Request::Incoming(order()));
+        self.order_routes.push(Route { market, steps, is_early });
+        push_with(&mut self.orders, || Request::Incoming(order()));
     }
 }
 
 impl Job for Request {
     const WARM_STAGES: usize = 4;
-    const BOOK_STAGES: usize = 2;
+    const BOOK_STAGES: usize = 1;
 
     fn market(&self) -> MarketId {
         match self {
@@ -282,7 +317,7 @@ impl Exchange<'_> {
         let result = work(&mut owner, context, &mut requests);
         let added = i64::from(owner.account.orders().len()) - before;
         self.traders.orders.add(added);
-        for request in requests.list {
+        for request in requests.edits {
             let Request::Edit(market, edit) = request else { unreachable!("it sends no order") };
             edit.make(self.shared, market, &mut self.books[market], &mut context.events);
             if edit.may_add_turn() {

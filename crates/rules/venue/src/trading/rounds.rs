@@ -10,7 +10,7 @@ use wire::{Action, Done, InstructionResult, Key, Outcome, Refusal};
 
 use super::admission::{Admission, Round, answer_stranger};
 use super::backlog::{Backlog, Queued, instruction_count};
-use super::requests::{Reply, Request, Source};
+use super::requests::{Reply, Request, Source, route};
 use crate::Venue;
 use crate::scopes::Exchange;
 use crate::shards::{ForAccount, Shard};
@@ -238,13 +238,11 @@ impl Exchange<'_> {
         };
         let mut shards = self.traders.in_shards(context, self.shared, backlogs, admit);
 
-        let (mut jobs, mut grants, mut amendments) = (vec![], vec![], vec![]);
-        jobs.reserve(shards.iter().map(|it| it.requests.list.len()).sum());
+        let (mut grants, mut amendments) = (vec![], vec![]);
         for shard in &mut shards {
             self.traders.orders.add(shard.added_orders);
             grants.append(&mut shard.grants);
             amendments.append(&mut shard.agents_amendments);
-            shard.requests.route(&mut jobs);
             for (command, outcome) in shard.outcomes.drain(..) {
                 let command = &mut commands[command as usize];
                 match outcome {
@@ -260,6 +258,8 @@ impl Exchange<'_> {
             }
         }
 
+        let count = shards.iter().map(|it| it.requests.len()).sum();
+        let jobs = route(shards.iter_mut().map(|it| &mut it.requests), count);
         let replies =
             self.run_pass(context, jobs, Some(&grants), |matcher, request| match request {
                 Request::Edit(..) => unreachable!("every edit is made early"),

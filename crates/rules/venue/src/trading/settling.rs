@@ -5,7 +5,7 @@ use std::mem::take;
 use ledger::Context;
 use wire::{Event, OrderChange, OrderRef, Side, Size, Stamp, Trade, TradeId, Usd};
 
-use super::matcher::Sheet;
+use super::matcher::{Changed, Sheet};
 use super::participant::Participant;
 use super::scratch::KEPT_MAX;
 use crate::change::Changing;
@@ -14,6 +14,7 @@ use crate::shards::{ForAccount, Shard};
 use crate::sorting::sort_by_number;
 use crate::state::account::{AccountId, FUND};
 use crate::state::book::Book;
+use crate::state::exposure64::Exposure64;
 use crate::state::orders::Purpose;
 use crate::warm::ahead;
 
@@ -21,6 +22,8 @@ struct Settlement<'a> {
     account: AccountId,
     sheet: u32,
     participant: &'a Participant,
+    /// The account's whole exposure as the pass began, if the market worked that out.
+    whole: Option<&'a Exposure64>,
 }
 
 /// The cash from earlier markets that one of a sheet's events leaves out.
@@ -97,9 +100,10 @@ impl Exchange<'_> {
         let (mut all, mut whole) = (vec![], Settled::default());
         all.reserve(sheets.iter().map(|it| it.changed.len()).sum());
         for (sheet, number) in sheets.iter().zip(0..) {
-            for &(account, place) in &sheet.changed {
+            for &Changed { account, place, start64 } in &sheet.changed {
                 let participant = &sheet.participants[place as usize];
-                let settlement = Settlement { account, sheet: number, participant };
+                let start = start64.map(|it| &sheet.starts64[it as usize].whole);
+                let settlement = Settlement { account, sheet: number, participant, whole: start };
                 match account {
                     FUND => _ = self.account_mut(FUND).settle(&[settlement], &mut whole),
                     _ => all.push(settlement),
@@ -118,7 +122,10 @@ impl Exchange<'_> {
                         3,
                         1,
                         #[inline(always)]
-                        |stage, it| shard.warm_settlement(stage, &all[it]),
+                        |stage, it| {
+                            let is_first = it == 0 || all[it - 1].account != all[it].account;
+                            shard.warm_settlement(stage, &all[it], is_first)
+                        },
                     );
                 }
                 place += own.len();
@@ -186,34 +193,36 @@ fn join_events(tapes: &mut [Tape], books: &mut [Book], mut last: u64, stamp: Sta
 }
 
 impl Shard<'_, '_> {
+    /// The first of an account's settlements fetches what they all read.
     #[inline(always)]
-    fn warm_settlement(
-        &self,
-        stage: usize,
-        &Settlement { account: id, participant, .. }: &Settlement,
-    ) {
+    fn warm_settlement(&self, stage: usize, settlement: &Settlement, is_first: bool) {
+        let &Settlement { account: id, participant, whole, .. } = settlement;
         if stage == 0 {
             table::prefetch(participant);
-            return self.warm(0, id);
-        }
-        let account = self.account(id).account;
-        if stage == 1 {
-            account.warm_standing(&self.shared.listings);
-            self.warm_owed(id);
-            if participant.has_filled() {
-                account.warm_change(participant.stake.position.net());
+            if is_first {
+                whole.into_iter().for_each(table::prefetch);
+                self.warm(0, id);
             }
-            account.warm_quote(participant.stake.position.market);
-            account.orders().warm();
-            participant
-                .orders
-                .first()
-                .inspect(|it| account.orders().warm_cells_named(OrderRef::Id(it.id)));
-        } else if let Some(order) = participant.orders.first() {
-            account
-                .orders()
-                .find(OrderRef::Id(order.id))
-                .inspect(|it| account.orders().warm_removal(*it));
+            return;
+        }
+        let order = participant.orders.first().map(|it| OrderRef::Id(it.id));
+        if stage == 1 {
+            let account = self.account(id).account;
+            if is_first {
+                match whole {
+                    Some(_) => account.holdings.warm(),
+                    None => account.warm_standing(&self.shared.listings),
+                }
+                self.warm_owed(id);
+            }
+            account.warm_change(participant.stake.position.net());
+            account.warm_quote_alone(participant.stake.position.market);
+            if let Some(name) = order {
+                account.orders().warm_index(name);
+            }
+        } else if let Some(name) = order {
+            let orders = self.account(id).account.orders();
+            orders.find(name).inspect(|it| orders.warm_removal(*it));
         }
     }
 }
@@ -222,11 +231,20 @@ impl AccountMut<'_> {
     /// Returns whether it must be touched.
     #[must_use]
     fn settle(&mut self, own: &[Settlement], settled: &mut Settled) -> bool {
+        let listings = &self.shared.listings;
+        if !self.account.remembers_exposure(listings)
+            && self.id != FUND
+            && let Some(whole) = own.iter().find_map(|it| it.whole)
+        {
+            self.account.remember(*whole, listings);
+        }
         settled.added_orders -= i64::from(self.account.orders().len());
         for &Settlement { sheet, participant, .. } in own {
             let cash = self.account.cash - participant.cash_before;
-            let stale = participant.cash_events.iter().filter(|_| cash != Usd::ZERO);
-            settled.corrections.extend(stale.map(|&event| Correction { sheet, event, cash }));
+            if cash != Usd::ZERO {
+                let stale = participant.cash_events.iter();
+                settled.corrections.extend(stale.map(|&event| Correction { sheet, event, cash }));
+            }
             self.neutral().take_over(participant);
         }
         settled.added_orders += i64::from(self.account.orders().len());
@@ -243,23 +261,24 @@ impl AccountMut<'_> {
 impl Changing<'_> {
     fn take_over(&mut self, participant: &Participant) {
         let AccountMut { shared, account, totals, .. } = self.reborrow();
-        let position = participant.stake.position;
-        if participant.has_filled() {
-            totals.positions += u64::from(position.size != Size::ZERO);
-            totals.positions -= u64::from(account.net(position.market).size != Size::ZERO);
-            account.cash += participant.cash - participant.cash_before;
-        }
+        let (position, listings) = (&participant.stake.position, &shared.listings);
+        let held = account.change_stake(
+            &listings[position.market],
+            position,
+            &participant.orders,
+            listings,
+        );
+        totals.positions += u64::from(position.size != Size::ZERO);
+        totals.positions -= u64::from(held != Size::ZERO);
+        account.cash += participant.cash - participant.cash_before;
         if participant.traded > Usd::ZERO {
             account.volume.add(participant.traded, shared.now);
         }
-        let (listings, filled) = (&shared.listings, participant.has_filled().then_some(position));
-        account.change_stake(&listings[position.market], filled, &participant.orders, listings);
 
         // The exits that have ended are removed later, as any void order is.
         let mut voided = 0;
-        for (side, before) in
-            [Side::Buy, Side::Sell].map(|it| (it, participant.exits_ended[it as usize]))
-        {
+        let sides = if account.has_exits() { &[Side::Buy, Side::Sell][..] } else { &[] };
+        for (side, before) in sides.iter().map(|it| (*it, participant.exits_ended[*it as usize])) {
             for is_protective in [false, true].into_iter().filter(|_| before > 0) {
                 let quote =
                     account.quote_for(position.market, Purpose::Exit { side, is_protective });

@@ -77,7 +77,7 @@ impl AccountMut<'_> {
     /// cancels, it never has more than its limit, open and void together.
     #[inline]
     pub(super) fn make_room(&mut self, context: &mut Context, requests: &mut Requests) {
-        if self.account.orders().len() > self.account.open_orders {
+        if self.account.has_void_orders() {
             self.remove_void(context, requests, &mut Budget::new(1));
         }
     }
@@ -89,7 +89,7 @@ impl AccountMut<'_> {
         requests: &mut Requests,
         budget: &mut Budget,
     ) -> bool {
-        while self.account.orders().len() > self.account.open_orders {
+        while self.account.has_void_orders() {
             if !budget.step() {
                 return false;
             }

@@ -4,6 +4,8 @@
 //! which keeps them level.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashSet;
 use rand::{RngExt, SeedableRng};
@@ -13,6 +15,9 @@ use wire::*;
 /// The usual worth of an order, in dollars.
 const WORTH: f64 = 1_000.0;
 const MARKET_SKEW: f64 = 1.1;
+
+/// In micro-dollars. Prices begin at $100.
+pub static TICK: AtomicU64 = AtomicU64::new(10_000);
 
 #[derive(Clone, Copy)]
 pub struct Population {
@@ -83,7 +88,8 @@ fn trader_of(key: &Key) -> Option<usize> {
 }
 
 pub fn on_tick(dollars: f64) -> Price {
-    Price((dollars * 100.0) as u64 * 10_000)
+    let tick = TICK.load(Relaxed);
+    Price((dollars * (1_000_000 / tick) as f64) as u64 * tick)
 }
 
 /// The whole lots that are worth `dollars` at the first mark, which is 100.

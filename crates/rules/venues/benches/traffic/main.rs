@@ -8,6 +8,7 @@
 //! `threads=N` gives the venue so many threads, and times are then by the clock. `ms=N` makes
 //! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
 //! `shards=N` divides every phase without threads, so that a profile shows what is serial.
+//! `fine` makes ticks a hundredth as wide, so that a busy book has thousands of levels, as a dear market's has.
 //! `v5` runs the frozen rules of version 5. The scenario `activation` times the move from those to version 6.
 //! `save=FILE` writes part of `worst-day`'s late crash, and `replay=FILE` times that again.
 
@@ -45,6 +46,7 @@ fn main() -> Result<(), String> {
             ("falls", _) => scenario = falls::run,
             ("activation", _) => scenario = |scale, _| activation::run(scale),
             ("loading", _) => scenario = loading::run,
+            ("fine", _) => crowd::TICK.store(100, Relaxed),
             ("v5", _) => version = Version::V5,
             (named, _) if let Some(count) = named.strip_prefix("threads=") => {
                 let count =
