@@ -77,7 +77,7 @@ async fn hear(mut reader: FrameReader, from: String, words: Words) {
 
 /// Lends `threads` senders to the conductor at `address`, until its drill is over.
 pub async fn join(site: Site, address: &str, threads: u16, reach: Reach) -> Result<()> {
-    let post = Post { host: Host::real(), site, reach, beside_audit: false };
+    let post = Post { host: Host::real(), site, reach, beside_audit: false, is_disposable: false };
     let (mut reader, mut writer) = frame::split(call(&post, address).await?, FRAME_BYTES_MAX);
     writer.send(&encode(&threads)).await?;
     let (words, mut said) = mpsc::unbounded_channel();

@@ -58,15 +58,27 @@ pub struct SecretKey(Arc<Secret>);
 struct Secret {
     seed: [u8; 32],
     public: Key,
-    /// AWS-LC makes the same signatures as `ed25519-zebra` in under half the time.
-    signing: Ed25519KeyPair,
+    signer: Signer,
 }
+
+type Signer = Box<dyn Fn(&[u8]) -> Signature + Send + Sync>;
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let signing = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
-        let public = Key(signing.public_key().as_ref().try_into().expect("a key has 32 bytes"));
-        Self(Arc::new(Secret { seed, public, signing }))
+        // AWS-LC makes the same signatures as `ed25519-zebra` in under half the time.
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        let public = Key(pair.public_key().as_ref().try_into().expect("a key has 32 bytes"));
+        let signer = move |message: &[u8]| {
+            Signature(pair.sign(message).as_ref().try_into().expect("it has 64 bytes"))
+        };
+        Self(Arc::new(Secret { seed, public, signer: Box::new(signer) }))
+    }
+
+    /// The same key, whose signatures `signer` makes. It is for generators of load.
+    #[doc(hidden)]
+    pub fn with_signer(&self, signer: impl Fn(&[u8]) -> Signature + Send + Sync + 'static) -> Self {
+        let (seed, public) = (self.seed(), self.public());
+        Self(Arc::new(Secret { seed, public, signer: Box::new(signer) }))
     }
 
     /// The key that `phrase` stands for. Anyone who guesses the phrase has the key, so this is
@@ -84,7 +96,7 @@ impl SecretKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(self.0.signing.sign(message).as_ref().try_into().expect("it has 64 bytes"))
+        (self.0.signer)(message)
     }
 }
 

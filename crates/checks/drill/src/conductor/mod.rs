@@ -94,6 +94,7 @@ pub async fn conduct(source: &Source, setup: &Setup) -> Result<Report> {
                 site: site.clone(),
                 reach: reach.clone(),
                 beside_audit: true,
+                is_disposable: matches!(setup.ground, Ground::Found { .. }),
             };
             troupe::start_here(scenario, *threads, &post, &words)?
         }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use client::{Client, Ledger};
-use cluster::Site;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use wire::*;
 
 use super::plan::{Member, PlannedLien};
+use super::{Post, signing};
 use crate::caller::Caller;
 use crate::cue::Part;
 use crate::scenario::Scenario;
@@ -55,6 +55,7 @@ pub struct Loader<'a> {
     caller: &'a Caller,
     /// For each collateral ledger.
     issuers: Vec<SecretKey>,
+    is_disposable: bool,
     collateral: f64,
     ageing: Vec<Ageing>,
 }
@@ -65,14 +66,15 @@ impl<'a> Loader<'a> {
     pub fn new(
         scenario: &'a Scenario,
         part: &'a Part,
-        site: &Site,
+        post: &Post,
         client: Client,
         caller: &'a Caller,
     ) -> Result<Self> {
-        let issuer = |ledger| site.issuer(&part.board.asset(ledger).0.name);
+        let issuer = |ledger| post.site.issuer(&part.board.asset(ledger).0.name);
         let issuers =
             scenario.population.collateral_ledgers().map(issuer).collect::<Result<_, _>>()?;
-        Ok(Self { scenario, part, client, caller, issuers, collateral: 0.0, ageing: vec![] })
+        let (is_disposable, collateral, ageing) = (post.is_disposable, 0.0, vec![]);
+        Ok(Self { scenario, part, client, caller, issuers, is_disposable, collateral, ageing })
     }
 
     /// The worth of all that has been locked, in dollars.
@@ -90,7 +92,8 @@ impl<'a> Loader<'a> {
         let secret = self.issuers[0].seed();
         let key = |place: usize| {
             let name = format!("{group} {place} of sender {}", self.part.number);
-            SecretKey::from_seed(Hash::of(&[&secret, &self.part.run, name.as_bytes()]).0)
+            let key = SecretKey::from_seed(Hash::of(&[&secret, &self.part.run, name.as_bytes()]).0);
+            if self.is_disposable { signing::disposable(key) } else { key }
         };
         let keys: Vec<_> = (0..members.len()).map(key).collect();
         self.mint(members, &keys).await?;

@@ -1,6 +1,6 @@
 //! A sender: one thread that loads its share of the population and then sends its traffic.
 //!
-//! It uses only the public client with its default options, signs every command, and knows only what
+//! It uses only the public client with its default options, [signs](signing) every command, and knows only what
 //! its traders' own receipts and feeds tell it. Senders share nothing, so any number can run on any machines.
 
 mod crowd;
@@ -12,6 +12,7 @@ mod own_lien;
 mod pace;
 mod plan;
 mod ranks;
+mod signing;
 mod spread;
 mod trader;
 mod traffic;
@@ -57,6 +58,8 @@ pub struct Post {
     pub reach: Reach,
     /// Whether the audit runs on this machine, and so shares its clock.
     pub beside_audit: bool,
+    /// Whether the drill founded the cluster, so that its traders' keys need not stay secret.
+    pub is_disposable: bool,
 }
 
 /// Starts a sender, which ends when it is done or its cues are dropped.
@@ -81,7 +84,7 @@ async fn run(post: &Post, caller: &Caller, mut cues: mpsc::UnboundedReceiver<Cue
     let seed = scenario.seed.wrapping_mul(1_000_003).wrapping_add(part.number);
     let mut random = SmallRng::seed_from_u64(seed);
     let client = || post.client(&part);
-    let mut loader = Loader::new(&scenario, &part, &post.site, client(), caller)?;
+    let mut loader = Loader::new(&scenario, &part, post, client(), caller)?;
 
     let ranks = ranks::own_ranks(&scenario, &part);
     let traders = Planner::new(&scenario, &part, &mut random).traders(&ranks);

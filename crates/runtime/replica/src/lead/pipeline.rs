@@ -15,7 +15,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority};
 use strum::VariantArray;
-use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
+use wire::{Action, Command, LedgerId, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::traders::Traders;
@@ -44,6 +44,8 @@ const BATCH_GAP: u64 = 1_000;
 const BATCH_COMMANDS_ENOUGH: usize = 128;
 /// About 20 commands, which take less than a commit to check.
 const IN_PLACE_BYTES_MAX: usize = 4 << 10;
+/// A collateral ledger's blocks are three times as far apart, and none of its commands is attested.
+const COLLATERAL_IN_PLACE_BYTES_MAX: usize = 12 << 10;
 /// After a larger batch, or a bad command, everything goes to the pool for this many microseconds.
 const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
@@ -310,7 +312,11 @@ impl Pipeline {
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
         self.gathers_until.take_if(|until| *until <= now);
-        if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
+        let in_place_max = match node.config.ledger {
+            LedgerId::VENUE => IN_PLACE_BYTES_MAX,
+            _ => COLLATERAL_IN_PLACE_BYTES_MAX,
+        };
+        if self.unchecked.bytes() > in_place_max {
             self.pool_until = now + POOL_TIME;
         }
         let is_idle = self.batches.is_empty() && self.attesting.is_empty();

@@ -19,7 +19,7 @@ use crate::metrics::Metrics;
 const INLINE_BYTES_MAX: usize = 8 << 10;
 /// This many signatures are checked there too. A replica with such short entries has little else to do while its
 /// log is being synced.
-const INLINE_SIGNATURES_MAX: usize = 16;
+const INLINE_SIGNATURES_MAX: usize = 48;
 /// A batch of this size costs little more for each signature than a larger one.
 const BATCH_COMMANDS_MIN: usize = 96;
 /// The most jobs for one block.
