@@ -434,3 +434,25 @@ fn blocks_grow_while_orders_are_late_if_each_has_a_cost_of_its_own() {
     assert_eq!([0.0, 0.5, 1.0].map(|lateness| gap(150, lateness)), [2_000, 3_500, 7_000]);
     assert_eq!([10, 50].map(|block_cost| gap(block_cost, 1.0)), [2_000, 3_200]);
 }
+
+#[test]
+fn late_orders_that_are_quick_to_execute_are_not_held_to_one_full_block_in_each_long_gap() {
+    let mut governor = Governor::new(0, true);
+    let demand = Demand { any: true, lateness: 1.0, ..Demand::default() };
+    let (mut now, mut busy) = (0, 0);
+    for block in 0..3_000 {
+        // Empty blocks teach it what a block costs by itself.
+        let (is_loaded, mut commands) = (block >= 2_000, 0);
+        governor.cut(demand, Stamp(now), now, |class| {
+            (is_loaded && class == Class::Orders).then(|| commands += 1)?;
+            Some(Size { steps: 1, bytes: 0, markup: 1.0 })
+        });
+        let took = 150 + u64::from(commands);
+        governor.committed(now);
+        governor.executed(Stamp(now), &Work { commands, ..Work::default() }, took, false, now);
+        (1..5).for_each(|seat| governor.reported(seat, Stamp(now), now));
+        let next = governor.due(demand, now).unwrap().max(now + took);
+        (busy, now) = (100 * took / (next - now), next);
+    }
+    assert!(busy >= 95, "{busy}%");
+}
