@@ -39,6 +39,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Relays that others write](outside-relays.md)
 - [Draining a backlog within two seconds](draining-a-backlog.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Why a crash sheds, and what slows its last locks](why-a-crash-sheds.md)
 - [The slowest locks in a crash](path-of-a-lock.md)
 - [Showing a credit before a follower executes it](early-credits.md)
 - [Reports that carry time](timed-reports.md)

@@ -86,3 +86,11 @@ These are [six runs](cores-in-a-crash.md#a-third-pass) at full size, with that b
 | **Also waking once a millisecond** | **4.21, 4.16** | 4.9, 4.8 |
 
 The goal of three cores is still missed.
+
+## Signing without a multiplication
+
+Signing was 40 to 45% of a sender's profile, and nearly all of that is multiplying the base point by the nonce. On a cluster that the drill has founded, each nonce is now the last plus a constant,
+so its point takes one addition, and 64 points share the inversion that encodes them. Every signature is valid and has a point of its own, so a replica does the same work for it.
+
+Two such signatures disclose the key. So traders on a cluster that was already running, and on machines that join, sign as before. A lock's time no longer includes about 20 µs of signing.
+Signing ahead of time was not possible, since an order depends on its trader's last answers, and a deadline on the clock.
