@@ -26,8 +26,8 @@ This is one run of `edba49a6` with no switch on.
 - **It sheds because execution is full, for ten seconds.** The average over the crash hid that. Copying rows for cuts is not counted as execution, and was a fifth to a quarter of what the leader's blocks waited for.
   Followers are as full, so their lag closes the window. Thousands of orders wait that are already checked.
 - **The busiest traders are then shed.** Once senders take turns, they wait the whole second that is allowed, while the median order waits 170 ms.
-- **The disk stalled** after second 43 in three of four runs that showed it.
-- **Slow locks come at the turn of each second,** when every process begins its cut. In three runs of four, the first tenth of the second had the most or nearly the most of the slowest 1%, and in one it had 44%.
+- **Commits stalled** after second 43 in three runs of four, at home too, so the disk is the likely cause.
+- **Slow locks come at the turn of each second,** when every process begins its cut. In three runs of four, the first tenth of the second had the most of the slowest 1%, and in one it had 44%.
 
 ## The first switches
 
