@@ -25,7 +25,7 @@ const REST_MIN: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(16);
 /// A server is left once it has been found behind the replicas this many times in a row.
 const STRIKES_MAX: usize = 2;
-/// It takes once more for each so many feeds, since moving those costs about as long as a strike lasts.
+/// While it still sends, it takes once more for each so many feeds, which take about as long to move.
 const FEEDS_PER_STRIKE: usize = 16_000;
 const STRIKE_GAP: Duration = Duration::from_millis(50);
 
@@ -102,7 +102,8 @@ impl<'a> FeedServers<'a> {
         let (began, mut strikes, mut is_suspect) = (Instant::now(), 0, true);
         // From a block's stamp to its mark's arrival, with an unknown offset between two clocks.
         let mut least_delay = i128::MAX;
-        while strikes < STRIKES_MAX + connection.activity().feeds / FEEDS_PER_STRIKE {
+        let (mut progress, mut spared) = (0, 0);
+        while strikes < STRIKES_MAX + spared {
             if is_suspect {
                 self.finder.survey();
             }
@@ -120,6 +121,9 @@ impl<'a> FeedServers<'a> {
             let delay = i128::from(self.finder.host().clock.boot_micros()) - i128::from(newest.0);
             least_delay = least_delay.min(delay);
             strikes = if known.since(newest) > LAG_MAX { strikes + 1 } else { 0 };
+            let activity = connection.activity();
+            let has_sent = std::mem::replace(&mut progress, activity.progress) != activity.progress;
+            spared = if has_sent { activity.feeds / FEEDS_PER_STRIKE } else { 0 };
             let excess = delay - least_delay - self.ledger.pace().as_micros() as i128;
             is_suspect = strikes > 0 || excess > ANSWER_TIME_MAX.as_micros() as i128;
             // The two clocks may drift apart, or the ledger's may have stood still.
