@@ -2,8 +2,8 @@
 //!
 //! It reads every block's events from two replicas, and publishes whichever copy comes first. A replica
 //! that lags is replaced, and no subscriber notices. It stores nothing, and signs only its greeting.
-//! Blocks, the hub and subscribers share one thread, so an update waits for no other.
 
+mod hubs;
 mod metrics;
 mod session;
 mod snapshots;
@@ -15,9 +15,11 @@ use client::{Client, EventStreams};
 use feeds::{Merger, Verdict};
 use host::Host;
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 use wire::stream::BlockEvents;
 use wire::{Deployment, LedgerId, Refusal, SecretKey, ServerInfo};
 
+use self::hubs::{OTHER_THREADS, Others, Place};
 use self::metrics::Metrics;
 use self::snapshots::Snapshots;
 use crate::serve::feeds::Feeds;
@@ -76,17 +78,37 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
     let metrics = Arc::new(Metrics::new());
     let snapshots = Snapshots::start(ledger, metrics.follower_snapshots.clone(), tasks);
     let (protocol, gauge) = (config.deployment.protocol, metrics.serving.feeds.clone());
-    let mut feeds = Feeds::new(snapshots, ledger.clone(), protocol, gauge);
-    feeds.hub.track_activity();
+    let mut places = vec![];
+    let mut new_hub = |runtime: &tokio::runtime::Handle| {
+        let mut feeds = Feeds::new(snapshots.clone(), ledger.clone(), protocol, gauge.clone());
+        feeds.hub.track_activity();
+        places.push(Arc::new(Place { feeds: feeds.entrance(), runtime: runtime.clone() }));
+        feeds
+    };
+    let (feeds, mut others) = (new_hub(&serving), Others::default());
+    for name in OTHER_THREADS.into_iter().take(host.threads.parallelism() - 1) {
+        let runtime = host.threads.runtime(name);
+        others.start(new_hub(&runtime), &runtime, tasks);
+    }
     let listening = Listening::new(&host, &config, &own.client_address, metrics.serving.clone());
-    let (entrance, origin) = (feeds.entrance(), config.origin());
-    let session = move |accepted| session::run(accepted, origin, number, entrance.clone());
+    let origin = config.origin();
+    let session = move |accepted| {
+        let place = hubs::choose(&places);
+        let session = session::run(accepted, origin, number, place.feeds.clone());
+        let session = AbortOnDropHandle::new(place.runtime.spawn(session));
+        async move {
+            _ = session.await;
+            drop(place);
+        }
+    };
     tasks.spawn_on(listen(clients, listening, session), &serving);
 
     let (ledger, counted) = (ledger.clone(), metrics.clone());
     let serve = async move {
         let streams = ledger.event_streams(config.identity).expect("it uses no gateway");
-        FeedServer { feeds, streams, merger: Merger::default(), metrics: counted }.serve().await
+        FeedServer { feeds, others, streams, merger: Merger::default(), metrics: counted }
+            .serve()
+            .await
     };
     tasks.spawn_on(serve, &serving);
     let scrape = move || std::future::ready(metrics.render());
@@ -96,6 +118,7 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
 
 struct FeedServer {
     feeds: Feeds,
+    others: Others,
     streams: EventStreams,
     merger: Merger,
     metrics: Arc<Metrics>,
@@ -122,6 +145,7 @@ impl FeedServer {
         match verdict {
             Verdict::Publish => {
                 self.metrics.first_copies[seat].inc();
+                self.others.tell(Ok(&block));
                 self.feeds.publish(block);
             }
             Verdict::Known => {}
@@ -130,7 +154,9 @@ impl FeedServer {
                 let replicas = Vec::from_iter(self.streams.sources());
                 tracing::error!(block = block.at.number, ?replicas, "two replicas' events differ");
                 self.metrics.conflicts.inc();
-                self.feeds.hub.clear(&Refusal::unavailable("two replicas' events differ"));
+                let refusal = Refusal::unavailable("two replicas' events differ");
+                self.others.tell(Err(&refusal));
+                self.feeds.hub.clear(&refusal);
                 self.streams.reject_all();
             }
         }

@@ -114,10 +114,12 @@ pub struct Feeds {
     /// The turns since the hub's last step.
     stepless_turns: u32,
     gauge: Gauge,
+    /// How many feeds it has counted there.
+    counted: i64,
 }
 
 impl Feeds {
-    /// It shows the number of open feeds in `gauge`.
+    /// It adds the number of open feeds to `gauge`.
     pub fn new(
         backend: Arc<dyn Backend>,
         ledger: client::Ledger,
@@ -141,6 +143,7 @@ impl Feeds {
             silent_ticks,
             stepless_turns: 0,
             gauge,
+            counted: 0,
         }
     }
 
@@ -178,7 +181,8 @@ impl Feeds {
             biased;
             _ = ticks.tick() => {
                 self.silent_ticks = self.silent_ticks.saturating_add(1);
-                self.gauge.set(self.hub.feeds() as i64);
+                let before = std::mem::replace(&mut self.counted, self.hub.feeds() as i64);
+                self.gauge.inc_by(self.counted - before);
             }
             Some(Ok(last)) = self.confirming.join_next() => self.hub.confirmed(last),
             Some(Ok(blocks)) = self.refilling.join_next() => self.hub.refilled(blocks),

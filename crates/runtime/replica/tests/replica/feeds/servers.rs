@@ -281,6 +281,25 @@ async fn a_server_that_has_just_started_replays_what_came_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_thread_of_a_server_sends_each_update_once() {
+    let (venue, me) = (Venue::start(1).await, alice().public());
+    let mut feeds = vec![];
+    for _ in 0..20 {
+        feeds.push(venue.follow(0, Request::Subscribe { topic: topic(), resume: None }).await);
+        snapshot(feeds.last_mut().unwrap()).await;
+    }
+    for total in 1..=2 {
+        venue.group.run(&alice(), add(me, 1)).await;
+        for feed in &mut feeds {
+            let (position, events) = update(feed).await;
+            assert_eq!((position.sequence, events), (total, vec![counted(me, total)]));
+        }
+    }
+    pass(1_000).await;
+    assert_eq!(venue.metric(0, "feeds").await, 20.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_with_no_feeds_keeps_few_events_and_still_replays_ten_seconds() {
     let (venue, me) = (Venue::start(1).await, alice().public());
     let seen = venue.group.run(&alice(), add(me, 1)).await;
