@@ -3,7 +3,8 @@
 #
 #     bench/through-gateways.sh FOLDER FIRST_PORT GATEWAYS SCENARIO [DRILL OPTIONS...]
 #
-# It founds a cluster in FOLDER, which must be new, and leaves the logs there. It uses 60 ports, one
+# It founds a cluster in FOLDER, which must be new, and leaves the logs there. As in a timed drill,
+# the observers use only idle processors. It uses 60 ports, one
 # more for each gateway, and those 1,000 and 2,000 higher. Each gateway's processor time goes to standard error.
 set -euo pipefail
 
@@ -25,7 +26,8 @@ for ledger in tidewater ledger{1..3}; do
     done
     for number in 0 1; do
         name=$ledger-observer-$number
-        "$root/bench/role.sh" "$site" observer "$ledger" "$number" "$site/data/$name" &>"$site/$name.log" &
+        "$program" observer --deployment "$site/deployment.toml" --ledger "$ledger" --background \
+            --keys "$site/keys/$name" --data "$site/data/$name" &>"$site/$name.log" &
     done
 done
 for number in 0 1; do

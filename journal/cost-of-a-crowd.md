@@ -8,6 +8,15 @@ Each update was also decoded and encoded again.
 One task for each ledger now reads all topics (`client/src/multiplexer.rs`, `gateway/src/feed/inlet.rs`). It reads only an update's heading, and visits each topic once a second.
 A topic's later readers get their snapshots through the feed server, and so from an observer.
 
+With 10,000 traders on connections of their own, and 8,000 orders a second in batches of ten, the gateway's cost fell as below. Each is one run of 15 s, on four busy cores without TLS.
+
+| | Before (`edba49a66`) | After |
+| --- | --- | --- |
+| Cores, in the program and in the kernel | 0.34; 0.17 | 0.22; 0.11 |
+| Memory, MB | 320 | 222 |
+
+That includes the rarer marks. What is left is flat: a third is the kernel, and a sixth is checking signatures, one at a time since each connection's are checked apart.
+
 A Rust client with a few feeds asks a gateway for a mark every 2.5 s, where it asked every second. It probes as soon as one is late, so it still leaves a silent gateway in time to resume.
 
 ## Moving feeds
@@ -19,7 +28,10 @@ The server took about 60 calls between two steps of a replay. So feeds trickled 
 
 - While calls arrive in bulk, replays get one turn in eight.
 - A feed server notes the last block of each topic's hash. A feed that has been quiet needs no replay.
-- A connection waits longer before it leaves, the more feeds it has.
+- A connection waits longer before it leaves a server that still sends, the more feeds it has.
+- A feed server spreads its connections over four threads, four at a time. Each has a hub, and they share the blocks' bytes.
+
+On four busy cores, with few events, a moved feed cost the server 5.6 µs before and 4.2 after, in one run each. Most of that is now the hub's maps.
 
 Keeping the old connection until the new one has caught up was not built. It does nothing when a server dies.
 
