@@ -24,3 +24,20 @@ One machine of 32 threads holds about 30 ledgers beside a load. With 150, each w
 
 1. Do the brief's promises hold under `steady`'s load?
 2. What does the venue's leader pay for the links, in connections and processor time?
+
+## The first runs
+
+The 25 machines were shared virtual ones without IFMA, 2 ms apart. The venue's replicas had 8 threads each. Fifteen machines of 8 each held 50 collateral replicas, 20 observers and 10 relays.
+
+| Relays | Result |
+| --- | --- |
+| 150, started at once | **The venue collapsed,** for the two minutes that it was watched. Three links of 150 were fresh |
+| 15 | Every link was fresh, with three or four relays. The leader had 1,770 connections |
+| Those, and 135 more over nine seconds | The same, with 2,045 connections |
+
+**The collapse was of handshakes.** The leader's thread for connections made 2,300 a second, with thousands under way at once. So an open connection's answer took over a second, and its relay dialled again.
+Relays then went through followers, whose 64 places each ended the oldest, 26,000 times. The leader gave up its place for being out of reach, and its successor met the same crowd.
+A listener now accepts one connection in each round of its other work, and a follower's places make way by the listener's own rule.
+
+With 15 relays the drill served every order for the 30 s that it ran, before a script's time limit ended it. Its eight sending threads were nearly full, since each talks to 150 ledgers, so its times say little.
+The leader used 0.7 of a core for connections and 0.4 for proofs, of which 2,900 came each second. Its governor estimated 1.02 s of execution a second, where 0.40 was real.
