@@ -205,7 +205,7 @@ impl Shard<'_, '_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn warm_row(&self, id: AccountId) {
         self.accounts.warm(id.0);
     }
@@ -224,7 +224,7 @@ impl Shard<'_, '_> {
     }
 
     /// One stage of fetching what judging an account will read.
-    #[inline]
+    #[inline(always)]
     pub fn warm(&self, stage: usize, id: AccountId) {
         if stage == 0 {
             self.queues.watch.warm(id);

@@ -108,11 +108,11 @@ impl Job for Handovers<'_> {
         self.closings[self.takings[0].closing].market
     }
 
-    fn steps(&self) -> u8 {
-        (3 * self.takings.len()) as u8
+    fn steps(&self) -> u16 {
+        (3 * self.takings.len()) as u16
     }
 
-    fn warm(&self, stage: usize, _: u8, book: &Book, traders: &Traders) {
+    fn warm(&self, stage: usize, _: u16, book: &Book, traders: &Traders) {
         let ids = self.takings.iter().flat_map(|it| [self.closings[it.closing].id, it.holder]);
         if stage == 0 {
             table::prefetch(&book.holders);

@@ -68,8 +68,8 @@ impl Job for ForcedOrders<'_> {
         self.takers[self.orders[0].0].market
     }
 
-    fn steps(&self) -> u8 {
-        (ORDER_STEPS * self.orders.len()).try_into().unwrap_or(u8::MAX)
+    fn steps(&self) -> u16 {
+        (ORDER_STEPS * self.orders.len()).try_into().unwrap_or(u16::MAX)
     }
 
     fn list_demands(&self, demands: &mut Vec<Demand>) {

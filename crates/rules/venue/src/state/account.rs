@@ -159,7 +159,7 @@ impl Account {
         self.quotes.len() > 0 || self.has_exits()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn has_exits(&self) -> bool {
         !self.exits.is_empty()
     }
@@ -184,7 +184,7 @@ impl Account {
     }
 
     /// Warms the lists that judging it will read.
-    #[inline]
+    #[inline(always)]
     pub fn warm_standing(&self, listings: &Listings) {
         self.holdings.warm();
         if !self.memo.is_current(listings) {
@@ -209,7 +209,7 @@ impl Account {
         self.positions.warm_size(market);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn warm_quote_alone(&self, market: MarketId) {
         self.quotes.warm_in(market);
     }
@@ -220,13 +220,13 @@ impl Account {
         self.orders.warm_addition(self.quotes.get(market).map(|it| it.orders).unwrap_or_default());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn warm_position(&self, market: MarketId) {
         self.positions.warm_in(market);
     }
 
     /// Warms what setting a position changes.
-    #[inline]
+    #[inline(always)]
     pub fn warm_change(&self, to: NetPosition) {
         self.positions.warm_change(to.market, to.size == Size::ZERO);
     }
@@ -278,7 +278,7 @@ impl Account {
         self.positions.get(market)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn net(&self, market: MarketId) -> NetPosition {
         self.positions.net(market)
     }
@@ -321,7 +321,7 @@ impl Account {
         self.choices.take_if(|it| **it == Choices::default());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn why_void(&self, order: &Order) -> Option<OrderChange> {
         self.find_quote(order.terms.market, order.purpose())?.why_void(order.arrival)
     }

@@ -100,7 +100,7 @@ impl Depth {
     }
 
     /// The oldest order at the best price.
-    #[inline]
+    #[inline(always)]
     pub fn best(&self, side: Side) -> Option<Maker> {
         first_at(side, self.ladder(side).first()?)
     }
@@ -188,7 +188,7 @@ impl Depth {
         self.ladder(side).warm_value(key(side, price.0));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn warm_queue(&self, side: Side, price: Price, end: End) {
         self.level(side, price).inspect(|level| level.warm(end));
     }
@@ -226,7 +226,7 @@ impl Depth {
         &self.sides[side as usize].by_rank
     }
 
-    #[inline]
+    #[inline(always)]
     fn level(&self, side: Side, price: Price) -> Option<&Level> {
         self.ladder(side).get(key(side, price.0))
     }

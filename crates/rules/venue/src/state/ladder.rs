@@ -85,7 +85,7 @@ impl<V: Clone + Default> Ladder<V> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: u64) -> Option<&V> {
         let leaf = self.leaf(self.index_of(key));
         leaf.search(key).ok().map(|place| leaf.entry(leaf.rungs[place]).1)

@@ -57,8 +57,13 @@ impl Listings {
         }
     }
 
+    #[inline(always)]
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
-        self.markets.get(market.index()).ok_or(Refusal::UnknownMarket { market })
+        // `ok_or` would make a refusal for each order, and call its destructor.
+        match self.markets.get(market.index()) {
+            Some(found) => Ok(found),
+            None => Err(Refusal::UnknownMarket { market }),
+        }
     }
 
     pub fn asset(&self, asset: AssetId) -> Result<&AssetState, Refusal> {
@@ -146,7 +151,7 @@ impl MarketState {
     }
 
     /// The worst price for `side` that is within both `slippage` and the band of the mark.
-    #[inline]
+    #[inline(always)]
     pub fn worst_price(&self, side: Side, slippage: Rate) -> Price {
         let (mark, rate) = (self.mark(), slippage.min(self.terms.band));
         let wide = || self.beyond_mark(side, share_floor(Usd(mark.wide()), rate).0);
@@ -171,7 +176,7 @@ impl MarketState {
     }
 
     /// Whether `price` is worse for `side` than any fill may be.
-    #[inline]
+    #[inline(always)]
     pub fn is_past_band(&self, side: Side, price: Price) -> bool {
         !is_within(side, price, self.worst_price(side, Rate::ONE))
     }

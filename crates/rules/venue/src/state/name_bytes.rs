@@ -2,14 +2,13 @@
 //!
 //! The bytes need no seed, since the worst that an account can do is have all its first cells read.
 
+use wide::u8x16;
 use wire::OrderRef;
 
 use super::orders::Order;
 
 /// How many cells it covers.
 pub(super) const CELLS: usize = 24;
-
-const EACH_BYTE: u64 = u64::MAX / 0xff;
 
 /// By id and by client id. Zero stands for no name.
 #[derive(Clone, Copy, Default)]
@@ -42,17 +41,16 @@ impl NameBytes {
     /// The places of the cells that may have an order of that name.
     #[inline(always)]
     pub fn places(&self, name: OrderRef) -> impl Iterator<Item = usize> + use<> {
-        let ((kind, byte), mut bits) = (kind_and_byte(name), 0_u64);
-        for (word, bytes) in self.0[kind].as_chunks().0.iter().enumerate() {
-            let differences = u64::from_le_bytes(*bytes) ^ EACH_BYTE.wrapping_mul(byte.into());
-            let low = 0x7f * EACH_BYTE;
-            // Only a byte that is zero is left with its top bit.
-            bits |= !((differences & low).wrapping_add(low) | differences | low) >> (7 - word);
-        }
+        let (kind, byte) = kind_and_byte(name);
+        let matches = |from: usize| {
+            let bytes = *self.0[kind][from..].first_chunk().expect("it has that many");
+            (u8x16::new(bytes).cmp_eq(u8x16::splat(byte)).move_mask() as u32) << from
+        };
+        let mut bits = matches(0) | matches(CELLS - 16);
         std::iter::from_fn(move || {
-            let bit = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
+            let place = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
             bits &= bits - 1;
-            Some(bit % 8 * 8 + bit / 8)
+            Some(place)
         })
     }
 }

@@ -178,7 +178,7 @@ impl OpenOrders {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, id: OrderId) -> Option<&Order> {
         self.find(OrderRef::Id(id)).map(|slot| &self[slot])
     }
@@ -308,7 +308,7 @@ impl OpenOrders {
     }
 
     /// Warms where the index has or would have a name, after [`warm`](Self::warm).
-    #[inline]
+    #[inline(always)]
     pub fn warm_index(&self, name: OrderRef) {
         match &self.rest {
             Some(rest) => {
@@ -349,7 +349,7 @@ impl OpenOrders {
         [self.vacant, ends.last].into_iter().flatten().for_each(|slot| self.warm_slot(slot));
     }
 
-    #[inline]
+    #[inline(always)]
     fn warm_slot(&self, slot: Slot) {
         prefetch(self.cell(slot));
         // Writing to a page first reads its count of owners, which is just before its cells.
@@ -423,7 +423,7 @@ impl OpenOrders {
     }
 
     /// Makes `after` follow `before`. Either may be an end of the list.
-    #[inline]
+    #[inline(always)]
     fn link(&mut self, ends: &mut Chain, before: Option<Slot>, after: Option<Slot>) {
         match before {
             Some(before) => self.taken_mut(before).1.last = after,
@@ -441,7 +441,7 @@ impl OpenOrders {
         *neighbours
     }
 
-    #[inline]
+    #[inline(always)]
     fn taken_mut(&mut self, slot: Slot) -> (&mut Order, &mut Chain) {
         let Cell::Taken { order, neighbours } = self.cell_mut(slot) else {
             unreachable!("the order is gone")
@@ -450,7 +450,7 @@ impl OpenOrders {
     }
 
     /// The vacant cells before and after one.
-    #[inline]
+    #[inline(always)]
     fn vacant_mut(&mut self, slot: Slot) -> (&mut Option<Slot>, &mut Option<Slot>) {
         let Cell::Vacant { previous, next } = self.cell_mut(slot) else {
             unreachable!("the list of vacant cells holds no order")
@@ -474,7 +474,7 @@ impl OpenOrders {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn pages_mut(&mut self) -> &mut Pages {
         Arc::make_mut(self.rest.as_mut().expect("it has pages"))
     }

@@ -100,7 +100,7 @@ impl Positions {
     }
 
     /// Returns the position that it had.
-    #[inline]
+    #[inline(always)]
     pub(super) fn set(&mut self, new: &Position) -> Position {
         let Position { market, rank, size, cost, funded_to } = *new;
         let (basis, is_open) = (Basis { cost, funded_to, rank }, size != Size::ZERO);
@@ -150,7 +150,7 @@ impl Positions {
     }
 
     /// Warms what setting a position in `market` changes. Opening or closing one moves all that follow it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn warm_change(&self, market: MarketId, closes: bool) {
         if self.len() <= FETCHED_WHOLE {
             return self.bases.warm();
@@ -161,7 +161,7 @@ impl Positions {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn warm_in(&self, market: MarketId) {
         if self.len() <= FETCHED_WHOLE {
             self.bases.warm();

@@ -19,7 +19,7 @@ impl<T: Copy> Run<T> {
         Self { items: SmallVec::from_slice(items), start: 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, item: T) {
         if self.items.len() == self.items.capacity() && 3 * self.start >= self.items.len() {
             self.items.copy_within(self.start.., 0);

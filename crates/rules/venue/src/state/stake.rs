@@ -116,6 +116,7 @@ impl Position {
     }
 
     /// Returns the accrued funding, which the caller moves to cash.
+    #[inline(always)]
     pub fn take_funding(&mut self, market: &MarketState) -> Usd {
         let accrued = self.accrued_funding(market);
         self.funded_to = market.funding.index;
@@ -123,6 +124,7 @@ impl Position {
     }
 
     /// Adds `size` at a cost of `notional`, both signed, and returns the result that it realises.
+    #[inline(always)]
     pub fn trade(&mut self, size: Size, notional: Usd) -> Usd {
         let (held, traded) = (magnitude(self.size).wide(), magnitude(size).wide());
         let mut realised = Usd::ZERO;
@@ -154,6 +156,7 @@ impl NetPosition {
     }
 
     /// How much of it an order on `side` could close.
+    #[inline(always)]
     pub fn reducible(&self, side: Side) -> Size {
         (-side.signed(self.size)).max(Size::ZERO)
     }
@@ -255,10 +258,12 @@ impl Quote {
         *self = Self { orders: self.orders, open: later, void_before, void_change, ..empty };
     }
 
+    #[inline(always)]
     pub fn why_void(&self, arrival: u64) -> Option<OrderChange> {
         self.void_change.filter(|_| arrival < self.void_before)
     }
 
+    #[inline(always)]
     pub fn size(&self, side: Side) -> Size {
         self.sizes[side as usize]
     }

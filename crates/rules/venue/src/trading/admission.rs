@@ -17,10 +17,10 @@ use super::clearing::Grant;
 use super::deposits::{check_deposit, check_room};
 use super::form::{can_rest, check_form, check_value, limit_for, needs_margin};
 use super::incoming::placed;
+use super::markets::Markets;
 use super::matching::Taken;
 use super::options::Sequel;
 use super::own_orders::Sender;
-use super::replacing::Markets;
 use super::requests::{Edit, Incoming, Requests, Source};
 use super::scratch::KEPT_MAX;
 use crate::MAKERS_ASSURED;
@@ -81,7 +81,7 @@ pub(super) type Answer = Result<InstructionResult, NotNow>;
 pub(super) struct InFlight {
     pub sent: SmallVec<[Sent; 10]>,
     /// Those where its position or its reserve is likely to change.
-    pub unsettled: SmallVec<[MarketId; 8]>,
+    pub unsettled: Markets,
     pub amended: SmallVec<[OrderId; 2]>,
     /// The most margin that those orders could need beyond their reserves.
     claimed: Usd,
@@ -288,7 +288,9 @@ impl<'a, 'b> Admission<'a, 'b> {
                 push_with(results, || result);
             }
             Instruction::Cancel { order } => {
-                let slot = self.find_open(order)?.ok_or(Refusal::UnknownOrder)?;
+                let Some(slot) = self.find_open(order)? else {
+                    return Err(Refusal::UnknownOrder.into());
+                };
                 self.cancel(slot, OrderChange::Cancelled);
                 push_with(results, || InstructionResult::Cancelled { orders: 1 });
             }
@@ -357,7 +359,7 @@ impl<'a, 'b> Admission<'a, 'b> {
             || order.filled > Size::ZERO && self.owner.account.quote_for(market, protects).open > 0;
         order.arrival >= self.round.arrival_at(1, 0)
             || self.in_flight.amended.contains(&order.id)
-            || self.in_flight.unsettled.contains(&market) && (reduce_only || is_entry())
+            || self.in_flight.unsettled.contains(market) && (reduce_only || is_entry())
     }
 
     #[inline]
@@ -536,7 +538,7 @@ impl<'a, 'b> Admission<'a, 'b> {
 
     /// A refusal that goes by what it has in `market` must wait for the orders that may change that.
     fn once_settled(&self, market: MarketId, refusal: Refusal) -> NotNow {
-        if self.in_flight.unsettled.contains(&market) { NotNow::Waits } else { refusal.into() }
+        if self.in_flight.unsettled.contains(market) { NotNow::Waits } else { refusal.into() }
     }
 
     /// Returns the margin that no earlier order may need and what this one adds to the reserve, unless it only reduces.
@@ -553,16 +555,12 @@ impl<'a, 'b> Admission<'a, 'b> {
         let mut quote = before;
         replaced.inspect(|old| quote.discount(old));
         let needs = needs_margin(order, limit, &mut quote, position, market);
-        let is_unsettled = self.in_flight.unsettled.contains(&order.market);
+        let is_unsettled = self.in_flight.unsettled.contains(order.market);
         if !needs.map_err(|it| self.once_settled(order.market, it))? && !is_unsettled {
             return Ok((Usd::ZERO, None));
         }
         let extra = quote.reserved(position.size, market) - before.reserved(position.size, market);
-        let treasury = self.treasury;
-        let available = *self.available.get_or_insert_with(|| {
-            let staged = self.owner.staged();
-            staged.available(treasury, &staged.account.exposure(listings))
-        });
+        let available = self.available.unwrap_or_else(|| self.find_available());
         let spare = available - self.owner.account.required(listings) - extra;
         if spare >= self.in_flight.claimed {
             return Ok((spare + extra - self.in_flight.claimed, Some(extra)));
@@ -571,6 +569,13 @@ impl<'a, 'b> Admission<'a, 'b> {
             return Err(NotNow::Waits);
         }
         Err(self.why_short(extra).into())
+    }
+
+    #[inline(never)]
+    fn find_available(&mut self) -> Usd {
+        let staged = self.owner.staged();
+        let exposure = staged.account.exposure(&staged.shared.listings);
+        *self.available.insert(staged.available(self.treasury, &exposure))
     }
 
     /// The refusal of an order that would reserve `extra`, which is more than the account has.

@@ -40,6 +40,7 @@ impl Party {
 
 impl Deal {
     /// The taker and then the maker, each with its side.
+    #[inline(always)]
     pub fn legs(&self) -> [(&Party, Side); 2] {
         [(&self.taker, self.side), (&self.maker, self.side.opposite())]
     }
@@ -50,6 +51,7 @@ impl Deal {
     }
 
     /// What `side` pays, which is negative for the seller.
+    #[inline(always)]
     pub fn cost(&self, side: Side) -> Usd {
         if side == Side::Buy { self.notional } else { -self.notional }
     }
@@ -101,7 +103,7 @@ impl Matcher<'_> {
     }
 
     /// Changes a participant's cash. Returns its key and its cash, which the next event must name.
-    #[inline]
+    #[inline(always)]
     fn move_cash(&mut self, place: usize, change: Usd) -> (wire::Key, Usd) {
         let participant = &mut self.sheet.participants[place];
         if participant.id == FUND {
@@ -112,7 +114,7 @@ impl Matcher<'_> {
         (self.traders.accounts[participant.id].key, participant.cash)
     }
 
-    #[inline]
+    #[inline(always)]
     fn fill(&mut self, place: usize, deal: &Deal, party: &Party, side: Side) {
         let participant = &mut self.sheet.participants[place];
         let (size, notional) = (side.signed(deal.size), deal.cost(side));

@@ -148,7 +148,7 @@ impl<'a> Matcher<'a> {
         self.traders.account(self.shared, id)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn net(&self, id: AccountId) -> NetPosition {
         match self.participant(id) {
             Some(it) => it.stake.position.net(),
@@ -193,7 +193,7 @@ impl<'a> Matcher<'a> {
         edit.make(self.shared, self.market.terms.id, self.book, &mut self.sheet.events);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn participant(&self, id: AccountId) -> Option<&Participant> {
         Some(&self.sheet.participants[self.place_of(id)?])
     }
@@ -242,14 +242,14 @@ impl<'a> Matcher<'a> {
     }
 
     /// An account's order as it now is, unless it is gone.
-    #[inline]
+    #[inline(always)]
     pub(super) fn order(&self, account: AccountId, id: OrderId) -> Option<Order> {
         let order = self.changed_order(account, id);
         let order = order.or_else(|| self.traders.accounts[account].orders().get(id));
         order.copied().filter(|it| it.terms.size.0 > 0)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn changed_order(&self, account: AccountId, id: OrderId) -> Option<&Order> {
         let orders = &self.participant(account)?.orders;
         Some(&orders[find_order(orders, &self.sheet.by_order, id)?])

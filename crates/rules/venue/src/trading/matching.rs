@@ -196,6 +196,7 @@ impl Matcher<'_> {
     }
 
     /// The deal that a resting `order` can do for up to `wanted`, or why it must be cancelled.
+    #[inline(always)]
     pub(super) fn offer(
         &mut self,
         taker: &Taker,
@@ -246,6 +247,7 @@ impl Matcher<'_> {
     }
 
     /// Returns whether the taker's side of `deal` is contested.
+    #[inline(always)]
     pub(super) fn check_taker(&mut self, deal: &Deal) -> Result<bool, Refusal> {
         if deal.taker.order.is_none() {
             return Ok(false);

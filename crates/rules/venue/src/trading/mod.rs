@@ -28,6 +28,7 @@ mod groups;
 pub(crate) mod impact;
 mod incoming;
 pub(crate) mod lookahead;
+mod markets;
 pub(crate) mod matcher;
 pub(crate) mod matching;
 pub(crate) mod missed_time;

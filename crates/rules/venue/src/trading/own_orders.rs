@@ -63,7 +63,7 @@ impl OwnOrders {
     }
 
     /// The best order on `side` that has not been passed over.
-    #[inline]
+    #[inline(always)]
     pub fn next(&self, book: &Book, side: Side) -> Option<Maker> {
         match (self.passed.last(), &self.fired) {
             (Some(passed), _) => book.depth.after(&passed.maker),
@@ -167,9 +167,16 @@ impl Matcher<'_> {
     }
 
     /// Must be called before an order fills or rests at `price`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn cancel_own_orders(&mut self, own: &mut OwnOrders, price: Price) {
         own.are_spared = false;
+        if !own.passed.is_empty() || own.fired.is_some() {
+            self.cancel_passed(own, price);
+        }
+    }
+
+    #[inline(never)]
+    fn cancel_passed(&mut self, own: &mut OwnOrders, price: Price) {
         for Passed { maker, .. } in own.passed.extract_if(.., |it| !it.stays) {
             self.cancel_order(maker.order.account, &self.order_of(&maker), OrderChange::SelfTrade);
         }

@@ -37,7 +37,7 @@ pub(crate) trait Job: Send {
     fn market(&self) -> MarketId;
 
     /// About how long it takes, if resting an order takes one.
-    fn steps(&self) -> u8;
+    fn steps(&self) -> u16;
 
     /// Does it ahead of its turn if it can, and returns whether it did. Only one that is routed early is asked.
     fn do_early(&mut self, _: &mut Matcher) -> bool {
@@ -45,7 +45,7 @@ pub(crate) trait Job: Send {
     }
 
     /// Starts fetching from memory what it will use.
-    fn warm(&self, _stage: usize, _steps: u8, _: &Book, _: &Traders) {}
+    fn warm(&self, _stage: usize, _steps: u16, _: &Book, _: &Traders) {}
 
     /// Lists its orders that are likely to fill. Only one of several steps is asked.
     fn list_demands(&self, _: &mut Vec<Demand>) {}
@@ -56,7 +56,7 @@ pub(crate) trait Job: Send {
 pub(super) struct Route {
     pub market: MarketId,
     /// None are left once it is done.
-    pub steps: u8,
+    pub steps: u16,
     /// Whether it is offered a turn before all that are not.
     pub is_early: bool,
 }

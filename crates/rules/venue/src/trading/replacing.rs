@@ -3,20 +3,19 @@
 //! Its cancels run before all orders of their round. So its new quotes in those markets run next, ahead
 //! of their turns, unless they would trade. A taker then meets the new quotes, wherever it is in the block.
 
-use smallvec::SmallVec;
-use wire::{Instruction, MarketId, NewOrder, Price};
+use wire::{Instruction, NewOrder, Price};
 
 use super::admission::{Admission, NotNow};
 use super::form::can_rest;
+use super::markets::Markets;
 use crate::state::listings::is_within;
-
-pub(super) type Markets = SmallVec<[MarketId; 16]>;
 
 impl Admission<'_, '_> {
     /// The markets in which a command both removes and adds quotes. It waits whole if an earlier
     /// command could otherwise make it stop between the two.
     pub(super) fn markets_replaced_by(&self, command: &[Instruction]) -> Result<Markets, NotNow> {
-        let (mut removed, mut quoted, mut may_stop) = (Markets::new(), Markets::new(), false);
+        let (mut removed, mut quoted, mut may_stop) =
+            (Markets::default(), Markets::default(), false);
         if command.len() < 2
             || command.iter().all(|it| matches!(it, Instruction::Cancel { .. }))
             || command.iter().all(|it| matches!(it, Instruction::Place { .. }))
@@ -65,19 +64,20 @@ impl Admission<'_, '_> {
                 None => {}
             }
         }
-        removed.retain(|market| quoted.contains(market));
-        let is_unsettled = |market| self.in_flight.unsettled.contains(market);
-        if !removed.is_empty() && (may_stop || removed.iter().any(is_unsettled)) {
+        let mut replaced = Markets::default();
+        replaced.extend(removed.among(&quoted));
+        let is_unsettled = replaced.among(&self.in_flight.unsettled).next().is_some();
+        if !replaced.is_empty() && may_stop || is_unsettled {
             return Err(NotNow::Waits);
         }
-        Ok(removed)
+        Ok(replaced)
     }
 
     /// Whether an order of the current command may run ahead of its turn. It must make no difference to
     /// those that its account has sent before it.
     #[inline]
     pub(super) fn may_go_early(&self, order: &NewOrder, limit: Price) -> bool {
-        self.replacing.contains(&order.market) && can_rest(order) && {
+        self.replacing.contains(order.market) && can_rest(order) && {
             let mut earlier = self.in_flight.sent.iter().filter(|it| it.market == order.market);
             earlier.all(|it| match it.price {
                 _ if it.is_unsettled && (!it.is_early || order.reduce_only) => false,

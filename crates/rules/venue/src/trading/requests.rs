@@ -26,7 +26,7 @@ use crate::state::orders::{Order, Ticket};
 use crate::state::stops::{Due, Held, HeldKey};
 
 /// An order that is likely to fill takes about as long as this many that only rest.
-const TAKER_STEPS: u8 = 5;
+const TAKER_STEPS: u16 = 5;
 
 pub(super) enum Request {
     Edit(MarketId, Edit),
@@ -166,7 +166,7 @@ impl Job for Request {
         }
     }
 
-    fn steps(&self) -> u8 {
+    fn steps(&self) -> u16 {
         1
     }
 
@@ -188,7 +188,7 @@ impl Job for Request {
     }
 
     #[inline(always)]
-    fn warm(&self, stage: usize, steps: u8, book: &Book, traders: &Traders) {
+    fn warm(&self, stage: usize, steps: u16, book: &Book, traders: &Traders) {
         match self {
             Self::Edit(_, Edit::Shrink { maker, .. }) => {
                 book.warm(stage, maker.side, maker.price, End::Oldest)

@@ -191,7 +191,7 @@ impl Matcher<'_> {
     }
 
     /// Why an account's order must not fill, if it is only waiting to be removed.
-    #[inline]
+    #[inline(always)]
     pub(super) fn why_void(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
         let is_due = self.traders.accounts[id].cancel_at.is_some_and(|at| at <= self.shared.now)
             && !order.purpose().is_protective();
@@ -201,13 +201,16 @@ impl Matcher<'_> {
     }
 
     /// The same, but for a switch that has yet to fire, and for the order's options.
-    #[inline]
+    #[inline(always)]
     fn why_voided(&self, id: AccountId, order: &Order) -> Option<OrderChange> {
         let has_ended = || {
             let ended = self.participant(id).map(|it| it.exits_ended[order.terms.side as usize]);
             ended.is_some_and(|before| order.arrival < before)
         };
-        let why = self.traders.accounts[id].why_void(order);
+        let account = &self.traders.accounts[id];
+        let may_be_void = account.has_void_orders() || order.terms.reduce_only;
+        let why = if may_be_void { account.why_void(order) } else { None };
+        debug_assert!(why == account.why_void(order));
         why.or((order.terms.reduce_only && has_ended()).then_some(OrderChange::NothingToReduce))
     }
 }

@@ -94,7 +94,13 @@ pub fn on_tick(dollars: f64) -> Price {
 
 /// The whole lots that are worth `dollars` at the first mark, which is 100.
 pub fn size_for(dollars: f64) -> Size {
-    Size((dollars * 10.0) as i64 * 1_000)
+    let size = (dollars * 10.0) as i64 * 1_000;
+    Size(size - size % lot().0)
+}
+
+/// A tick times a lot must be whole micro-dollars.
+pub fn lot() -> Size {
+    Size(1_000.max(1_000_000 / TICK.load(Relaxed) as i64))
 }
 
 impl Crowd {

@@ -13,7 +13,7 @@ use table::{Changes, Part};
 use tidewater_venues::Versioned;
 use wire::*;
 
-use crate::crowd::{Crowd, Population, TICK, Traffic, key, on_tick, size_for};
+use crate::crowd::{Crowd, Population, TICK, Traffic, key, lot, on_tick, size_for};
 use crate::falls::Losses;
 use crate::frame::Frame;
 use crate::replay::Input;
@@ -75,8 +75,8 @@ impl World {
             [population.traders, population.breachers, population.resting_orders]
                 .map(|it| (it as f64 * scale) as usize);
         let mut deployment = fixtures::deployment(3);
-        let tick = Price(TICK.load(Relaxed));
-        let market = |id| Market { tick, ..Market::standard(MarketId(id), &format!("M{id}")) };
+        let (tick, lot) = (Price(TICK.load(Relaxed)), lot());
+        let market = |id| Market { tick, lot, ..Market::standard(MarketId(id), &format!("M{id}")) };
         deployment.markets = (0..=population.markets as u16).map(market).collect();
         Self {
             stale_link: false,
