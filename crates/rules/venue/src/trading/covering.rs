@@ -5,9 +5,13 @@
 use wire::Usd;
 
 use super::matcher::Matcher;
+use crate::scopes::AccountRef;
 use crate::state::collections::push_with;
 use crate::state::exposure64::{Exposure64, narrow};
 use crate::state::stake::Stake;
+
+/// An account with this many positions and quotes takes far longer to add up than to look up.
+const LARGE: usize = 24;
 
 /// An account as the pass found it.
 pub(super) struct Start64 {
@@ -53,7 +57,7 @@ impl Matcher<'_> {
         // One that has been judged only in full does not fit 64 bits.
         participant.start.is_none().then_some(())?;
         let owner = self.account(participant.id);
-        let whole = owner.account.exposure64(&self.shared.listings)?;
+        let whole = self.whole_exposure(owner)?;
         let here = owner.account.exposure64_in(self.market)?;
         let net_cash =
             owner.account.cash + Usd((whole.funding + whole.worse_result().min(0)).into());
@@ -77,5 +81,20 @@ impl Matcher<'_> {
         });
         self.sheet.participants[place].start64 = Some(number);
         Some(number)
+    }
+
+    /// Just after prices move, a large maker has forgotten this, and is met in many markets.
+    #[inline(always)]
+    fn whole_exposure(
+        &mut self,
+        AccountRef { id, account, shared, .. }: AccountRef,
+    ) -> Option<Exposure64> {
+        let whole = || account.exposure64(&shared.listings);
+        if account.remembers_exposure(&shared.listings)
+            || account.positions().len() + account.quote_count() < LARGE
+        {
+            return whole();
+        }
+        *self.sheet.large_exposures.entry(id).or_insert_with(whole)
     }
 }

@@ -23,6 +23,7 @@ use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::collections::push_with;
+use crate::state::exposure64::Exposure64;
 use crate::state::listings::MarketState;
 use crate::state::orders::Order;
 use crate::state::stake::NetPosition;
@@ -77,6 +78,8 @@ pub(super) struct Sheet {
     pub starts64: Vec<Start64>,
     /// The same for those of the current market that were judged in full.
     pub starts: Vec<Start>,
+    /// The whole exposures of the large accounts that these markets had to add up.
+    pub large_exposures: HashMap<AccountId, Option<Exposure64>>,
     /// Where each changed order is among its participant's, but for the first few.
     by_order: HashMap<OrderId, u32>,
     /// The places of the trades' events, which are not numbered yet.
@@ -122,6 +125,7 @@ impl Sheet {
         self.participants.clear();
         self.changed.clear();
         self.starts64.clear();
+        self.large_exposures.clear();
         self.by_account.clear();
         self.by_order.clear();
         self.funding_dust.clear();
