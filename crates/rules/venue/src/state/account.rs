@@ -37,45 +37,71 @@ pub(crate) struct AccountId(pub u32);
 /// The insurance fund, which also collects fees.
 pub(crate) const FUND: AccountId = AccountId(0);
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-#[repr(align(64))]
+/// What valuing it reads comes first, up to `memo`. It is stored in another order, which is listed below.
+#[derive(Clone)]
+#[repr(C, align(64))]
 pub(crate) struct Account {
-    pub key: Key,
     pub cash: Usd,
+    /// Its share of the fund's running total.
+    pub bad_debt: BadDebt,
     positions: Positions,
+    pub holdings: Holdings,
+    /// Most accounts have made none.
+    pub choices: Option<Box<Choices>>,
+    pub claims: u32,
+    /// As of its last review.
+    pub breached: bool,
+    pub bankrupt: bool,
+    /// Whether it was in breach with something left to seize or close.
+    pub waiting: bool,
+    memo: Memo,
+    /// Void orders are not among them, though they stay in their quote until they are removed.
+    pub open_orders: u32,
+    /// The transfers of cash that it has sent.
+    pub transfers: HourlyCount,
+    /// Its margin to free, less the credit of the lapsed claims that it still holds.
+    pub lapse_carry: Usd,
+    pub key: Key,
     /// Its orders that may add to a position.
     quotes: Quotes,
     /// Its reduce-only orders, by market and purpose.
     exits: Vec<Quote>,
     orders: OpenOrders,
     pub options: Option<Box<Options>>,
-    pub holdings: Holdings,
-    /// Most accounts have made none.
-    pub choices: Option<Box<Choices>>,
-    /// Void orders are not among them, though they stay in their quote until they are removed.
-    pub open_orders: u32,
-    pub claims: u32,
     pub agents: Thin<Agent>,
     pub cancel_at: Option<Stamp>,
-    /// As of its last review.
-    pub breached: bool,
-    pub bankrupt: bool,
-    /// Whether it was in breach with something left to seize or close.
-    pub waiting: bool,
     pub breaches: Breaches,
-    /// Its share of the fund's running total.
-    pub bad_debt: BadDebt,
-    /// Its margin to free, less the credit of the lapsed claims that it still holds.
-    pub lapse_carry: Usd,
     pub volume: Volume,
-    /// The transfers of cash that it has sent.
-    pub transfers: HourlyCount,
-    #[borsh(skip)]
-    memo: Memo,
 }
+
+/// The cache lines that valuing an account reads. Only a price in doubt fills the end of its memo.
+const VALUED_LINES: usize = 9;
 
 // Every order fetches its account's whole row, which is 15 cache lines.
 const _: () = assert!(size_of::<Account>() <= 960);
+const _: () = assert!(std::mem::offset_of!(Account, memo) <= 64 * (VALUED_LINES - 1));
+
+/// Encodes an account as these fields.
+macro_rules! stored_as {
+    ($($field:ident)*) => {
+        impl BorshSerialize for Account {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(BorshSerialize::serialize(&self.$field, writer)?;)*
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Account {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                Ok(Self { $($field: BorshDeserialize::deserialize_reader(reader)?,)* memo: Memo::default() })
+            }
+        }
+    };
+}
+stored_as!(
+    key cash positions quotes exits orders options holdings choices open_orders claims agents cancel_at
+    breached bankrupt waiting breaches bad_debt lapse_carry volume transfers
+);
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Choices {
@@ -186,10 +212,18 @@ impl Account {
     /// Warms the lists that judging it will read.
     #[inline(always)]
     pub fn warm_standing(&self, listings: &Listings) {
+        self.warm_lists_for_valuing(listings);
+        if !self.memo.is_current(listings) {
+            self.quotes.warm();
+        }
+    }
+
+    /// Warms the lists that valuing its positions and claims will read, but not its quotes.
+    #[inline(always)]
+    pub fn warm_lists_for_valuing(&self, listings: &Listings) {
         self.holdings.warm();
         if !self.memo.is_current(listings) {
             self.positions.warm_sizes();
-            self.quotes.warm();
         }
         if self.memo.funding(listings).is_none() {
             self.positions.warm_bases();
@@ -781,6 +815,13 @@ impl Accounts {
     #[inline]
     pub fn warm_row(&self, id: AccountId) {
         self.list.warm(id.0);
+    }
+
+    /// The same for only the part that valuing the account reads.
+    #[inline]
+    pub fn warm_for_valuing(&self, id: AccountId) {
+        let lines = std::ptr::from_ref(&self[id]).cast::<[u8; 64]>();
+        (0..VALUED_LINES).for_each(|line| table::prefetch_line(lines.wrapping_add(line)));
     }
 
     /// Warms what judging some accounts will read, after [`warm_row`](Self::warm_row).

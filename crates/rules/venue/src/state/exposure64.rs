@@ -16,6 +16,7 @@ const BITS: u32 = 57;
 
 /// Its fields are those of an [`Exposure`]. Sums do not test the range, so one that is kept must be [`checked`](Self::checked).
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[repr(C)]
 pub(crate) struct Exposure64 {
     pub unrealised: i64,
     pub funding: i64,

@@ -7,6 +7,7 @@ use super::listings::Listings;
 
 /// An exposure that does not fit 64 bits is not remembered.
 #[derive(Clone, Copy, Default)]
+#[repr(C)]
 pub(super) struct Memo {
     /// The epoch of the listings that it holds for, or zero. Its funding holds until the next is charged.
     epoch: u64,
