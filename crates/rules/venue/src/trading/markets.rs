@@ -50,3 +50,13 @@ impl Extend<MarketId> for Markets {
         markets.into_iter().for_each(|market| self.push(market));
     }
 }
+
+#[test]
+fn markets_that_share_a_bit_of_the_filter_are_told_apart() {
+    let [mut some, mut others] = <[Markets; 2]>::default();
+    some.extend([1, 65, 2, 1].map(MarketId));
+    others.extend([129, 1, 66].map(MarketId));
+    assert_eq!([1, 65, 129, 3].map(|it| some.contains(MarketId(it))), [true, true, false, false]);
+    assert!(some.among(&others).eq([MarketId(1); 2]));
+    assert_eq!((some.len(), some.is_empty(), Markets::default().is_empty()), (4, false, true));
+}
