@@ -1,7 +1,7 @@
 # Shortening the path of an order
 
 **Problem.** `worst-day` leaves 2 µs an order for everything, and its late crash took over 3 on one thread. The aim was half the time of 0.4.0, on one thread and on four, and 1 µs on four with the
-ledger's frame. **It was missed.** The venue's part fell by about a sixth, with the same results.
+ledger's frame. **It was missed.** The venue's part fell by about a sixth, with the same results. [A second attempt](#a-second-attempt) took another tenth.
 
 ## What the benchmark left out
 
@@ -78,12 +78,60 @@ No such piece is worth more than 2%. Halving needs fewer pieces.
 
 Shards are even enough. Their times on one thread, dealt to four as the pool would, fill 80% of their phases. Forced closes fill 68%, since an order in a deep book meets more makers than its weight says.
 
-## Next, in this order
+## A second attempt
 
-1. **Seize less:** let a debt wait from the first breach, even if paying would cure it. A prototype saved 6% and two fifths of the seizures, and closed 2% more accounts. It needs the fund's losses, with collapsing collateral and dark links.
-2. **Money in 64 bits** saved 11% in a prototype, part of which is now taken. The frozen venues use `Usd.0` as an `i128`, so the live venue needs a type of its own, with bounds.
-3. **Settle a fill from what its market worked out,** and review a forced close as it settles. The second changes the order of events.
-4. **Profile-guided optimisation** suits so flat a profile, and was not tried. It needs `llvm-profdata` of the compiler's version.
-5. Put what a search reads at the start of an account's row. By the profile that is worth about 1%.
+The plan was a redesign: one record for each account and market, orders of one line, and money in 64 bits. A count of instructions changed it, and **the aim was missed again.**
 
-One busy maker is still one serial task, and an order is still two lines of memory.
+**Instructions bind, more than memory.** Callgrind counted 10,600 for each order of the late crash, which is about 1.2 a cycle. A tenth of the accounts took as long for each order as all of them.
+A plain place took 2,100 in admission, a cancel 1,000, and a trade 7,800 in its market and 5,400 in settling. So the work went into shorter code, and few sizes changed.
+
+These are the same replay and method, with thin LTO, at a load of about 95. Every digest was unchanged. `fine` has ticks a hundredth as wide, at scale 0.3 with `ms=4`.
+
+| The venue, µs an order, on two cores | Before | Step 4 | Step 5 |
+| --- | --- | --- | --- |
+| The late crash | 3.50, 3.57 | 3.27, 3.36 (−6%) | 3.17, 3.26 (−9%) |
+| The same with `fine` | 3.99, 4.06 | 3.40, 3.46 (−15%) | 3.34, 3.39 (−16%) |
+
+A build took 4 to 10 minutes, so each step held several changes. The counts are of the functions that a change touches, in about 330 blocks of that replay. The two windows differ by 7% in length.
+
+| Step | Change | Instructions an order, before; after |
+| --- | --- | --- |
+| 4 | A stake is valued in 64 bits, from its place, and the remembered exposure is updated without widening it | Taking fills over: 780; 570 |
+| 4 | A maker that had forgotten its exposure takes the one that its market added up | Touching after forced closes: 230; 75 |
+| 4 | A fill that is plainly covered is cleared in 64 bits (`covering.rs`). A reserve skips an empty side. A participant is found by one bucket | Clearing: 1,050; 880 |
+| 4 | Admission keeps the reserve that it has just checked, and finds the band in 64 bits | Admission: 2,070; 1,800 |
+| 4 | Commands are sorted, and not each request by market and turn | Routing and sorting: 195; 80 |
+| 4 | [Levels are in a B-tree of two levels](#a-books-levels), and an order that joins the end of a queue skips the search | Changing levels: 370; 275 |
+| 5 | Names are compared sixteen at a time. Lists of markets have a Bloom filter. Small functions are always inlined, since the compiler took deep calls for cold. No refusal is built for an order that passes | Not told apart |
+
+Later changes are a large maker's exposure being added up once in a pass, and what a search reads being in the first nine lines of a row. A market's forced orders are also weighed in full when markets are dealt to threads.
+That weight had stopped at 21 orders, so the busiest markets shared one shard.
+
+### A book's levels
+
+A profile of a real `worst-day` had the tree of far levels as the helpers' top function, and the benchmark never reached it. The drill's markets have dear prices, so a busy side has thousands of levels, where the list held 255.
+Now a side is a list of leaves of up to 64 levels, with the best leaf in the root. Any level is found without a mispredicted branch, and can be fetched ahead. It gains about a tenth with `fine`, and little without.
+
+A hash index in front of the short list was dropped on paper, since it would have left the tree. So was an array by tick, which suits only narrow books.
+
+### Money in 64 bits
+
+The tested range stays, and money has no bounds. `Exposure64` holds up to $144 billion, and anything larger is worked out in 128 bits as before. What a narrow `Usd` could still gain is under the prototype's 11%,
+and it would make an overflow, which stops every replica, reachable from any command or price that a bound had missed.
+
+### Not built
+
+| Idea | Why not, by estimate from the counts |
+| --- | --- |
+| One record for each account and market | It saves a search of 25 instructions a few times an order. But the search for breaches would then follow a pointer to the sizes that are now in the row |
+| Orders of one line | An order has 67 bytes without its options. Unpacking it three times would cost about what the line saves |
+| A second, fused path for a plain place or fill | About 1.5% and 3%, for a second copy of their rules |
+| The maker's slot kept in the book | 1.5% |
+| Admitting one account on several threads | Each instruction's margin depends on the last. It needs a new rule that shares the margin among markets. In `ten-makers` the busiest account is about 0.25 µs of each order's time, and in `worst-day` 0.06 |
+
+### What binds
+
+The profile is as flat as before: no line has over 1.4% of the samples. After step 4, admission is 18% of the late crash, or 0.54 µs on this host, where the aim was 0.35. A trade takes about 3 µs.
+Fetching ahead is 14%, adding up accounts after a price 6%, and the allocator about 4%. A plain place still runs some 1,700 instructions, of which no check has over 150. A quarter of admission's own are moves to and from the stack.
+
+Profile-guided optimisation is the one large step that is left, and was not tried. It needs a second build for each package, since a stored profile goes stale with any change and `cargo build` cannot name it for the workspace's crates alone.
