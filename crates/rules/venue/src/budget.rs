@@ -1,7 +1,10 @@
 //! Limits on the work in one block.
 //!
-//! Work is counted in steps. A step is an instruction, a proven message, or one claim, seizure, fill,
-//! cancel or review, and takes a few microseconds. The leader bounds a block's commands and messages
+//! Work is counted in steps. A step is an instruction, a proven message, or one claim, seizure, fill or
+//! cancel, and takes a few microseconds. The leader learns one cost for all background steps, so cheaper work
+//! counts as part of one.
+//!
+//! The leader bounds a block's commands and messages
 //! as it cuts the block, and writes into it an allowance for background work. That allowance is
 //! divided here, so that no task can starve another and what one leaves goes to the next.
 //!
@@ -76,6 +79,8 @@ const BLOCK_ASSURED_SHARED: u32 = 4 * ACCOUNT_ASSURED_MAX;
 /// ...and from this many, for every account.
 const BLOCK_ASSURED_MAX: u32 = 2 * BLOCK_ASSURED_SHARED;
 
+/// Reviewing this many accounts, or planning their turns, takes about as long as one fill.
+pub(crate) const REVIEWS_PER_STEP: usize = 4;
 /// Looking at this many accounts takes about as long as one fill.
 pub(crate) const VISITS_PER_STEP: usize = 16;
 /// Skipping this many orders of a book takes about as long as one fill.

@@ -71,6 +71,8 @@ pub(crate) struct Standing {
     pub has_lapsed: bool,
     /// Whether the price of any of its positions or claims is in doubt.
     pub in_doubt: bool,
+    /// Whether all its claims back new risk, at sure prices and on fresh links.
+    pub is_plain: bool,
 }
 
 impl Standing {
@@ -78,7 +80,7 @@ impl Standing {
     #[inline]
     pub fn sure(exposure: Exposure, balance: Usd, credit: Usd, fetch: Usd) -> Self {
         let (credit, in_doubt) = (Range::sure(credit), exposure.unpriced > Usd::ZERO);
-        Self { exposure, balance, credit, fetch, in_doubt, ..Self::default() }
+        Self { exposure, balance, credit, fetch, in_doubt, is_plain: true, ..Self::default() }
     }
 
     pub fn equity(&self) -> Usd {

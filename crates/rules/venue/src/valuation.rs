@@ -119,32 +119,35 @@ impl<'a> AccountRef<'a> {
     pub(crate) fn last_standing(&self) -> Standing {
         let exposure = self.account.position_exposure(&self.shared.listings);
         let balance = self.account.cash + exposure.funding + exposure.unrealised;
-        let rare = self.claims.rare();
-        let mut is_plain = rare.provisional.is_empty() && rare.before_falls.is_empty();
-        let [mut credit, mut fetch] = [Usd::ZERO; 2];
-        for holding in self.counted_holdings() {
-            let (asset, units) = (self.asset(holding), holding[Phase::Backing].claimed);
-            is_plain &= self.is_plain(holding);
-            credit += asset.credit(units);
-            fetch += asset.fetch(units);
-        }
-        match is_plain {
-            true => Standing::sure(exposure, balance, credit, fetch),
-            false => self.with_classes(Standing::sure(exposure, balance, Usd::ZERO, Usd::ZERO)),
+        match self.plain_collateral() {
+            Some((credit, fetch)) => Standing::sure(exposure, balance, credit, fetch),
+            None => self.with_classes(Standing::sure(exposure, balance, Usd::ZERO, Usd::ZERO)),
         }
     }
 
-    /// Whether all of a holding backs new risk, at a sure price and on a fresh link.
-    #[inline]
-    fn is_plain(&self, holding: &Holding) -> bool {
-        !holding.is_ageing()
-            && !self.asset(holding).pricing.in_doubt()
-            && self.link(holding).is_fresh()
+    /// Its credit and its fetch, if all its claims back new risk, at sure prices and on fresh links.
+    #[inline(always)]
+    pub(crate) fn plain_collateral(&self) -> Option<(Usd, Usd)> {
+        let rare = self.claims.rare();
+        if !(rare.provisional.is_empty() && rare.before_falls.is_empty()) {
+            return None;
+        }
+        let [mut credit, mut fetch] = [Usd::ZERO; 2];
+        for holding in self.counted_holdings() {
+            let (asset, units) = (self.asset(holding), holding[Phase::Backing].claimed);
+            if holding.is_ageing() || asset.pricing.in_doubt() || !self.link(holding).is_fresh() {
+                return None;
+            }
+            credit += asset.credit(units);
+            fetch += asset.fetch(units);
+        }
+        Some((credit, fetch))
     }
 
     /// Adds all of the account's collateral to a `standing` that has none.
     #[inline(never)]
     fn with_classes(&self, mut standing: Standing) -> Standing {
+        standing.is_plain = false;
         for holding in self.counted_holdings() {
             let asset = self.asset(holding);
             let fetch = asset.fetch(holding.live() + holding.lapsed());
@@ -263,7 +266,17 @@ impl<'a> AccountRef<'a> {
     }
 
     /// Solvency at the worse values, without the liens on dark links that may have ended.
+    #[inline]
     pub(crate) fn sure_solvency(&self, standing: &Standing) -> Usd {
+        if !standing.is_plain {
+            return self.sure_solvency_by_class(standing);
+        }
+        let solvency = standing.accepted_solvency() - standing.exposure.at_risk;
+        debug_assert_eq!(solvency, self.sure_solvency_by_class(standing));
+        solvency
+    }
+
+    fn sure_solvency_by_class(&self, standing: &Standing) -> Usd {
         let late = |holding: &Holding| match self.link(holding).is_dark() {
             true => late_cash(holding),
             false => self.unreliable_cash(holding),

@@ -126,18 +126,29 @@ impl Job for Handovers<'_> {
 
 impl Exchange<'_> {
     /// Runs a round, and leaves in `closings` what is still open. An account's must be next to each other.
-    /// It makes some progress, however little is left of `budget`.
+    /// It makes some progress, however little is left of `budget`, and leaves the accounts touched.
     pub(crate) fn close_off_book(
         &mut self,
         context: &mut Context,
         closings: &mut Vec<Closing>,
         budget: &mut Budget,
     ) {
+        self.close_and_review(context, closings, false, budget);
+    }
+
+    /// The same, but if `reviews` are due, most accounts have theirs as they settle.
+    pub(super) fn close_and_review(
+        &mut self,
+        context: &mut Context,
+        closings: &mut Vec<Closing>,
+        reviews: bool,
+        budget: &mut Budget,
+    ) {
         let Some(&Closing { id: first, .. }) = closings.first() else { return };
         let own = closings.iter().take_while(|it| it.id == first).count();
-        if !self.close_round(context, closings, budget) && own < closings.len() {
+        if !self.close_round(context, closings, reviews, budget) && own < closings.len() {
             // The only holders left may be the round's own accounts, so the first goes without the others.
-            self.close_round(context, &mut closings[..own], budget);
+            self.close_round(context, &mut closings[..own], reviews, budget);
             for it in closings.iter_mut() {
                 let position = self.traders.accounts[it.id].net(it.market);
                 it.size = it.size.min(position.reducible(it.side));
@@ -151,6 +162,7 @@ impl Exchange<'_> {
         &mut self,
         context: &mut Context,
         closings: &mut [Closing],
+        reviews: bool,
         budget: &mut Budget,
     ) -> bool {
         let taken_over = self.allot_to_fund(closings);
@@ -160,7 +172,7 @@ impl Exchange<'_> {
         }
         let runs = markets.iter().flat_map(|takings| takings.chunks(HANDOVERS_MAX));
         let mut jobs = Vec::from_iter(runs.map(|takings| Handovers { closings, takings }));
-        self.match_markets(context, &mut jobs, |matcher, job| {
+        self.match_markets(context, &mut jobs, reviews, |matcher, job| {
             job.run(matcher);
             Ok(())
         });

@@ -10,6 +10,7 @@ mod corrections;
 mod deferral;
 mod deleveraging;
 pub(crate) mod fund;
+mod headroom;
 mod lapses;
 mod last_seizure;
 pub(crate) mod liquidation;

@@ -12,6 +12,7 @@ use crate::budget::Budget;
 use crate::math::magnitude;
 use crate::scopes::Exchange;
 use crate::shards::ForAccount;
+use crate::sorting::sort_by_number;
 use crate::state::account::{AccountId, FUND};
 use crate::state::listings::MarketState;
 use crate::trading::fees::Rates;
@@ -22,6 +23,9 @@ use crate::trading::pass::Job;
 
 /// About how long a forced order takes, for sharing markets among threads. See [`Job::steps`].
 const ORDER_STEPS: usize = 12;
+
+/// Routing this many forced orders, and settling their accounts or planning again, takes as long as a fill.
+const ORDERS_PER_STEP: usize = 2;
 
 /// An account's turn to be closed.
 pub(super) struct Turn {
@@ -81,8 +85,8 @@ impl Job for ForcedOrders<'_> {
 }
 
 impl Exchange<'_> {
-    /// Gives each account its turn, and leaves it touched unless it must wait for the book. They are in
-    /// order of account.
+    /// Gives each account its turn, and leaves it reviewed or touched unless it must wait for the book. They
+    /// are in order of account.
     pub(super) fn take_turns(
         &mut self,
         context: &mut Context,
@@ -90,7 +94,8 @@ impl Exchange<'_> {
         budget: &mut Budget,
     ) {
         turns.retain(|it| !(it.may_wait && self.stop_awaits_a_maker(it.id)));
-        let mut off_book = vec![];
+        // What a close frees toward a lapse must be counted before its account is reviewed.
+        let (mut off_book, reviews) = (vec![], turns.iter().all(|it| it.initial.is_none()));
         while !turns.is_empty() {
             let mut takers = vec![];
             turns.retain_mut(|turn| match turn.close.take() {
@@ -104,7 +109,7 @@ impl Exchange<'_> {
                 }
                 None => false,
             });
-            let mut answers = self.close_on_book(context, &takers, budget).into_iter();
+            let mut answers = self.close_on_book(context, &takers, reviews, budget).into_iter();
             turns.retain(|turn| {
                 let is_done = answers.next().expect("an answer for each order");
                 self.count_freed(turn.id, turn.initial.filter(|_| is_done));
@@ -122,7 +127,7 @@ impl Exchange<'_> {
             closings.extend(&own[..=further]);
             spare -= further;
         }
-        self.close_off_book(context, &mut closings, budget);
+        self.close_and_review(context, &mut closings, reviews, budget);
         // One that the budget has cut short is judged again.
         closings.iter().for_each(|it| self.account_mut(it.id).touch());
         off_book.into_iter().for_each(|(id, initial, _)| self.count_freed(id, initial));
@@ -140,17 +145,20 @@ impl Exchange<'_> {
         &mut self,
         context: &mut Context,
         takers: &[Taker],
+        reviews: bool,
         budget: &mut Budget,
     ) -> Vec<bool> {
-        let mut orders = Vec::from_iter((0..takers.len()).map(|place| (place, Taken::default())));
-        orders.sort_by_key(|(place, _)| takers[*place].market);
+        let mut places = Vec::from_iter(0..takers.len());
+        sort_by_number(&mut places, |place| takers[*place].market.0);
+        let mut orders = Vec::from_iter(places.into_iter().map(|place| (place, Taken::default())));
         let markets =
             orders.chunk_by_mut(|one, other| takers[one.0].market == takers[other.0].market);
         let mut jobs = Vec::from_iter(markets.map(|orders| {
             let budget = Budget::new((budget.left() * orders.len() / takers.len()) as u32);
             ForcedOrders { takers, orders, done: 0, budget }
         }));
-        self.match_markets(context, &mut jobs, |matcher, job| job.run(matcher));
+        self.match_markets(context, &mut jobs, reviews, |matcher, job| job.run(matcher));
+        budget.spend(takers.len() / ORDERS_PER_STEP);
         jobs.iter().for_each(|job| budget.spend(job.budget.spent() as usize));
 
         let mut is_done = vec![false; takers.len()];
@@ -175,7 +183,7 @@ impl Exchange<'_> {
             (market.is_open() && taker.finds_a_maker(&self.books[position.market])).then_some(taker)
         });
         let takers = Vec::from_iter(offers.take(budget.left()));
-        self.close_on_book(context, &takers, budget);
+        self.close_on_book(context, &takers, false, budget);
     }
 }
 

@@ -140,12 +140,14 @@ impl AccountRef<'_> {
             .then(|| Fraction::to_zero((solvency - self.gain_from_anchors()).0, solvency.0))
     }
 
-    /// A price in doubt holds a position open, but never in the middle of a move.
     fn closable(&self) -> impl Iterator<Item = NetPosition> {
-        self.account.positions().nets().filter(|position| {
-            let market = &self.shared.listings[position.market];
-            !market.pricing.in_doubt() || market.is_moving()
-        })
+        self.account.positions().nets().filter(|position| self.is_closable(position))
+    }
+
+    /// A price in doubt holds a position open, but never in the middle of a move.
+    fn is_closable(&self, position: &NetPosition) -> bool {
+        let market = &self.shared.listings[position.market];
+        !market.pricing.in_doubt() || market.is_moving()
     }
 
     /// What an account's balance at the marks exceeds its balance at the anchors by.
@@ -388,8 +390,11 @@ impl Venue {
             (end < 0).then(|| (reach(), fraction, position.market))
         };
         let fund = self.account(FUND);
-        let shorts = fund.closable().filter(|it| it.size < Size::ZERO);
-        shorts.filter_map(doubled).min_by_key(|(reach, ..)| *reach)
+        let shorts = fund.account.positions().nets().filter(|it| it.size < Size::ZERO);
+        shorts
+            .filter(|it| fund.is_closable(it))
+            .filter_map(doubled)
+            .min_by_key(|(reach, ..)| *reach)
     }
 
     /// Moves the anchors to where the `first` account fails, and begins to close it and those that fail

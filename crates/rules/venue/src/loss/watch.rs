@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use wire::{MarketId, Price, Rate, Usd};
 
+use super::headroom::Headroom;
 use crate::state::account::AccountId;
 use crate::state::books::Books;
 use crate::state::holders::Holders;
@@ -75,14 +76,20 @@ impl Moves {
 }
 
 /// `slack / (gross + slack)`. Both are cut to 34 bits, so that one division of 64 gives it.
-#[inline]
+/// Each must be under 2⁶³.
+#[inline(always)]
+fn narrow_tolerance_floor(slack: u64, gross: u64) -> u64 {
+    let whole = gross + slack;
+    let shift = (whole | 1 << 33).ilog2() - 33;
+    (slack >> shift).wrapping_mul(WHOLE) / (whole >> shift).wrapping_add(1)
+}
+
 fn tolerance_floor(slack: Usd, gross: Usd) -> u64 {
     if slack <= Usd::ZERO {
         return 0;
     }
-    let whole = (gross + slack).0;
-    let shift = whole.ilog2().saturating_sub(33);
-    (slack.0 >> shift) as u64 * WHOLE / ((whole >> shift) as u64 + 1)
+    let shift = (gross + slack).0.ilog2().saturating_sub(61);
+    narrow_tolerance_floor((slack.0 >> shift) as u64, (gross.0 >> shift) as u64 + 1)
 }
 
 fn relative_ceil(old: Price, new: Price) -> u64 {
@@ -121,13 +128,14 @@ impl Alarms {
             let first = (group * GROUP) as u32;
             if self.soonest[group].load(Relaxed) <= reading {
                 // In a crash no branch could predict which are due, so they are gathered as bits.
-                let (mut soonest, mut bits) = (u64::MAX, 0_u64);
-                for (place, alarm) in self.each[group * GROUP..][..GROUP].iter().enumerate() {
-                    let alarm = alarm.load(Relaxed);
-                    soonest = soonest.min(alarm);
-                    bits |= u64::from(alarm <= reading) << place;
+                let alarms = self.each[group * GROUP..][..GROUP].iter().map(|it| it.load(Relaxed));
+                let add = |bits: u64, alarm| {
+                    bits.wrapping_add(bits).wrapping_add((alarm <= reading).into())
+                };
+                let mut bits = alarms.clone().rev().fold(0, add);
+                if bits == 0 {
+                    self.soonest[group].store(alarms.fold(u64::MAX, u64::min), Relaxed);
                 }
-                self.soonest[group].store(soonest, Relaxed);
                 while bits != 0 {
                     let id = first + bits.trailing_zeros();
                     if among.contains(&id) {
@@ -208,6 +216,19 @@ impl Watch {
         for alarms in self.alarms.iter().filter(|it| (id.0 as usize) < it.each.len()) {
             table::prefetch(&alarms.each[id.0 as usize]);
             table::prefetch(&alarms.soonest[id.0 as usize / GROUP]);
+        }
+    }
+
+    /// Leaves an account alone until prices could have used up its `headroom`.
+    #[inline]
+    pub(super) fn arm_sound(
+        &self,
+        id: AccountId,
+        Headroom { breach, bankruptcy, gross }: Headroom,
+    ) {
+        for (line, slack) in [(Threshold::Breach, breach), (Threshold::Bankruptcy, bankruptcy)] {
+            self.alarms[line as usize]
+                .set(id, self.odometer + narrow_tolerance_floor(slack, gross));
         }
     }
 

@@ -510,16 +510,26 @@ impl Account {
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        self.positions.exposure(listings, self.accrued_funding(listings))
+    }
+
+    #[inline]
+    pub fn accrued_funding(&self, listings: &Listings) -> Usd {
         let funding = self.memo.funding(listings);
         let funding = funding.unwrap_or_else(|| self.positions.accrued_funding(listings));
         debug_assert_eq!(funding, self.positions.accrued_funding(listings));
-        self.positions.exposure(listings, funding)
+        funding
     }
 
     /// The whole exposure.
     #[inline]
     pub fn exposure(&self, listings: &Listings) -> Exposure {
         self.memo.exposure(listings).unwrap_or_else(|| self.add_up(listings))
+    }
+
+    #[inline(always)]
+    pub fn remembers_exposure(&self, listings: &Listings) -> bool {
+        self.memo.is_current(listings)
     }
 
     /// Has the exposure remembered until prices move.

@@ -26,11 +26,17 @@ struct Bitmap {
 }
 
 impl Bitmap {
+    #[cold]
+    fn grow(&mut self, words: usize) {
+        self.words.resize(words, 0);
+        self.summary.resize(words.div_ceil(WORD), 0);
+    }
+
+    #[inline]
     fn flip(&mut self, bit: usize) {
         let word = bit / WORD;
         if word >= self.words.len() {
-            self.words.resize(word + 1, 0);
-            self.summary.resize(word / WORD + 1, 0);
+            self.grow(word + 1);
         }
         let was_zero = self.words[word] == 0;
         self.words[word] ^= 1 << (bit % WORD);
@@ -62,6 +68,7 @@ impl Queue {
         self.len == 0
     }
 
+    #[inline]
     pub fn contains(&self, id: AccountId) -> bool {
         let bit = id.0 as usize;
         self.len > 0

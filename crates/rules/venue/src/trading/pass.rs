@@ -90,17 +90,19 @@ fn is_same_market<J>(one: &Routed<J>, next: &Routed<J>) -> bool {
 }
 
 impl Exchange<'_> {
-    /// Does each of `jobs` in its market, and settles. Those of one market keep their order.
+    /// Does each of `jobs` in its market, and settles. Those of one market keep their order. If `reviews` are
+    /// due, most accounts have theirs as they settle, and the rest are left touched.
     pub(crate) fn match_markets<J: Job>(
         &mut self,
         context: &mut Context,
         jobs: &mut [J],
+        reviews: bool,
         work: impl Fn(&mut Matcher, &mut J) -> Result<(), Contested> + Sync,
     ) {
         let routed = jobs.iter_mut().zip(0..).map(|(job, turn)| {
             (Route { market: job.market(), steps: job.steps().max(1), is_early: false, turn }, job)
         });
-        self.run_pass(context, routed.collect(), None, work);
+        self.run_pass(context, routed.collect(), reviews.then_some(&[]), work);
     }
 
     /// Does `work` in one market, which is alone, and settles.

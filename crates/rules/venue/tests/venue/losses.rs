@@ -262,7 +262,7 @@ fn a_crowd_in_breach_is_found_over_several_blocks_and_can_add_no_risk_meanwhile(
     (desk.marks[0], desk.allowance) = (n("92.75"), 1);
     let last = key(char::from_u32(0x1000 + 999).unwrap());
     assert_eq!(code(placed(desk.run_as(last, place(limit(Buy, "1", "90"))))), "margin_short");
-    assert_eq!(desk.risk().breaches, 577);
+    assert_eq!(desk.risk().breaches, 572);
     desk.allowance = Block::ALLOWANCE_USUAL;
     desk.finish_work();
     assert_eq!(desk.risk().breaches, 1_000);

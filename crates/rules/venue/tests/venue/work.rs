@@ -163,9 +163,13 @@ fn fall_to(mark: &str, allowance: u32) -> (u32, u64) {
 fn a_prices_own_search_is_charged_to_the_allowance() {
     assert_eq!(fall_to("100", 100), (100, 100), "no move, and so no search");
     assert_eq!(fall_to("99.9", 100), (100, 99), "one step passes over every account");
-    assert_eq!(fall_to("97", 100), (100, 59), "each breach takes a step to find and one to seize");
-    assert_eq!(fall_to("97", 0), (23, 1), "all are found anyway, and each task still gets a step");
-    assert_eq!(fall_to("93", 0), (85, 1), "a bankrupt account is charged in both searches");
+    assert_eq!(
+        fall_to("97", 100),
+        (100, 74),
+        "four breaches take a step to find, and each one to seize"
+    );
+    assert_eq!(fall_to("97", 0), (8, 1), "all are found anyway, and each task still gets a step");
+    assert_eq!(fall_to("93", 0), (70, 1), "a bankrupt account is charged in both searches");
 }
 
 /// A sample of the book judges its makers just before the search, and may find that a claim has lapsed.
@@ -319,4 +323,19 @@ fn an_account_that_waits_for_the_book_calls_for_no_more_blocks_at_any_allowance(
     desk.price(ALT, "0.4");
     assert!(desk.finish_work() < 10);
     assert_eq!((desk.risk().in_breach, desk.position('A')), (1, n("1000")));
+}
+
+/// The leader learns one cost for all steps. If cheap work counted in full, it would then allow too many closes.
+#[test]
+fn accounts_that_only_wait_for_the_book_take_less_than_a_step_each() {
+    let mut desk = traders();
+    desk.shadow = None;
+    for name in ('\u{100}'..).take(40) {
+        desk.lock(name, USD, "6");
+        desk.cross(name, 'B', "1");
+    }
+    desk.mark("98");
+    desk.tick();
+    assert_eq!((desk.risk().in_breach, desk.trades()), (40, vec![]));
+    assert_eq!(desk.work.background, 20, "four are reviewed in a step, and four plan in another");
 }
