@@ -121,6 +121,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What execution spends late in a crash](the-late-crash.md)
 - [Shortening the path of an order](shorter-paths.md)
 - [Pacing liquidation](pacing-liquidation.md)
+- [Shortening a breach](shorter-breaches.md)
 
 ## Clients and gateways
 

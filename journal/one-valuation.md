@@ -30,8 +30,10 @@ The guess that doubts cost much on the hot path was wrong. With `backing` and `s
 | A stored range for each price | Only accounts in doubt read the worse values, and each is a comparison or two. One of them follows the clock, so every block would write every asset, which takes those lines from the other threads' caches. It was not timed |
 | Lending the calendar and the links' books to the chores by borrows | Both lie inside parts that nearly every rule borrows whole. They would have to move to a part of their own, and `Custody` would need two forms. They are still lent on every replica, so a rule that reads them panics in every test |
 
-## Next
+## What is left as it is
 
-- `backing` in `margin.rs`, the last seizure and a repair's shortfall still have their own branches for doubts. They could read the classes.
-- The equities differ in two ways, by prices and by which lapsed claims count. One function of both would replace four, and the rare sums in `Standing` could then leave it.
-- Units added in a doubt and in a pause are rounded differently, by a millionth of a dollar. Merging them changes results, so it needs the money search.
+Each of these was read again, and would remove no code.
+
+- `backing` in `margin.rs`, the last seizure and a repair's shortfall have their own branches for doubts. Each values units in a way that no class has, such as by the range that the reporters give.
+- The four equities are a line each. One function of prices and lapses would need two enums, and longer calls.
+- Units added in a doubt and in a pause are rounded differently, by a millionth of a dollar. Merging them would change results, and replace one line with another.
