@@ -334,7 +334,7 @@ fn accounts_that_only_wait_for_the_book_take_less_than_a_step_each() {
         desk.lock(name, USD, "6");
         desk.cross(name, 'B', "1");
     }
-    desk.mark("98");
+    desk.mark("96.5");
     desk.tick();
     assert_eq!((desk.risk().in_breach, desk.trades()), (40, vec![]));
     assert_eq!(desk.work.background, 20, "four are reviewed in a step, and four plan in another");
