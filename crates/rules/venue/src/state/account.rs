@@ -602,10 +602,15 @@ impl Account {
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        self.positions.exposure(listings, self.accrued_funding(listings))
+    }
+
+    #[inline]
+    pub fn accrued_funding(&self, listings: &Listings) -> Usd {
         let funding = self.memo.funding(listings);
         let funding = funding.unwrap_or_else(|| self.positions.accrued_funding(listings));
         debug_assert_eq!(funding, self.positions.accrued_funding(listings));
-        self.positions.exposure(listings, funding)
+        funding
     }
 
     /// The whole exposure.
