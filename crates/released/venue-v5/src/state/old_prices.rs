@@ -74,6 +74,7 @@ impl OldPrices {
                     Some((of, TurnedOld { has_returned: true, ..*known }))
                 }
                 Doubt::Halted => Some((of, *self.since.get(&of).filter(|_| it.is_behind())?)),
+                _ => unreachable!("a later version's doubt"),
             });
         self.since = away.collect();
     }

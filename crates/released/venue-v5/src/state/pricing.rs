@@ -96,6 +96,7 @@ impl Pricing {
             None => self.price,
             Some(Doubt::Suspect { reported }) => self.price.min(reported),
             Some(Doubt::Old | Doubt::Halted) => Price::ZERO,
+            Some(_) => unreachable!("a later version's doubt"),
         }
     }
 
