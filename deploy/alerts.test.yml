@@ -114,6 +114,18 @@ tests:
           - labels: ALERTS{alertname="TidewaterForgedCommand", alertstate="firing", ledger="ferrow", instance="a", severity="critical"}
             value: 1
 
+  - name: one refused leader is an alert at once
+    interval: 5s
+    input_series:
+      - series: tidewater_leaders_refused_total{ledger="ferrow", instance="a"}
+        values: 0 0 1 1
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 10s
+        exp_samples:
+          - labels: ALERTS{alertname="TidewaterLeaderRefused", alertstate="firing", ledger="ferrow", instance="a", severity="critical"}
+            value: 1
+
   - name: a ledger with every replica down is critical
     interval: 5s
     input_series:

@@ -137,6 +137,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused a committed command with a bad signature"
           action: "The leader that logged it is faulty or has been broken into. Replace it, and run `tidewater audit --all-signatures` to see whether other replicas ran the command."
+      - alert: TidewaterLeaderRefused
+        expr: increase(tidewater_leaders_refused_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refused a leader whose clock three replicas found wrong"
+          action: "Its log names the leader. Check every replica's wall clock. If those are right, that leader is faulty or has been broken into, so replace it."
       - alert: TidewaterLinkKeyMissing
         expr: tidewater_missing_keys > 0
         for: 1m
@@ -206,7 +212,7 @@ groups:
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} prices are too old or suspect, so nothing fills or is seized at them"
+          summary: "{{ $value }} prices are in doubt, so nothing fills or is seized at them"
           action: "`tidewater doctor` names them. Check the reporters and their sources."
       - alert: TidewaterReporterSilent
         expr: min by (ledger, reporter) (tidewater_reporter_silent unless on (instance) tidewater_block_age_seconds > 5) == 1

@@ -47,6 +47,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [A restored ledger stays closed until it is reopened](closed-until-reopened.md)
 - [One gate for deposits and redemptions](the-gate.md)
+- [A short reserve at the venue](short-reserves.md)
 - [Trying to break the gate and corrections](breaking-the-gate-and-corrections.md)
 - [Trying to break observers, feed servers and sessions](breaking-observers-feeds-and-sessions.md)
 - [Many markets in one proposal](markets-in-batches.md)
@@ -63,6 +64,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A witness that outlives a run elsewhere](incarnations.md)
 - [Replicas that go back unnoticed, or lie](unnoticed-rollbacks.md)
 - [A replacement is an empty disk](replacing-a-replica.md)
+- [A leader that lies about time](lying-leader.md)
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)

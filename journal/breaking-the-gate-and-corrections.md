@@ -8,8 +8,8 @@ It found no panic, no deposit or redemption that ran twice, and no cash that did
 | Fault | Cause | Outcome | Test |
 | --- | --- | --- | --- |
 | After a restore, each `call` since the backup got a slot again. With 17 of them the gate never recovered, so the ledger could not be repaired or reopened | The log is read again with its calls, and none leaves the queue of 16 before the ledger reopens | Fixed. A recovering gate drops calls, as a restore already did with those that waited | `the_calls_in_a_log_that_is_read_again_neither_run_again_nor_stop_the_recovery` |
-| A parent redeems what a lost transfer took from its sub-account. It keeps both, and the pool or the reserve pays | A debt is burned from one account alone | Open. The gate cannot tell which sub-account sent the units, and a wrong guess would liquidate an isolated account | `what_a_parent_redeemed_of_its_sub_accounts_units_is_burned_again` |
-| An owner with a lien of 100 is assigned 50, and redeems it. After a restore it has a lien of 50, and 50 free that it cannot lock anew until the ledger reopens | Liens are cut as the log is read, and operators assign again later | Open. Cutting liens only at the repair should cure it. The audit and `gate backlog` would change too | `a_lost_assignment_that_was_redeemed_leaves_its_owners_lien_whole` |
+| A parent redeems what a lost transfer took from its sub-account. It keeps both, and the pool or the reserve pays | A debt is burned from one account alone | [Fixed later](the-gate.md#whose-units-pay-a-debt) | `what_a_parent_redeemed_of_its_sub_accounts_units_is_burned_again` |
+| An owner with a lien of 100 is assigned 50, and redeems it. After a restore it has a lien of 50, and 50 free that it cannot lock anew until the ledger reopens | Liens are cut as the log is read, and operators assign again later | [Fixed later](the-gate.md#whose-units-pay-a-debt) | `a_lost_assignment_that_was_redeemed_leaves_its_owners_lien_whole` |
 | The audit excused a price that came back without waiting, any time after the halt of a market whose price was old | It forgot the halted market's wait only when an old price next moved | Fixed. It also forgets once no price is old or suspect. A price that stays old for good still lets one such return pass | `nor_does_a_halt_in_an_earlier_silence_excuse_that` |
 
 ## What held

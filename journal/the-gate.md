@@ -33,7 +33,22 @@ Each simpler rule below fails in a history that is now a test, in `collateral`'s
 If a lost payout was redeemed, both ends' totals then agree, and the repair moves no cash. If a lost transfer was, the venue sees a payout that it never made, and records a shortfall.
 The pool pays at the repair and not earlier, so operators can first assign again the deposits that the restore parked.
 
-The cost is that the pool may lack the units, as when the seizure behind the payout was lost too. In that test the fund gains $99, the reserve is 99 short, and redemptions stop until operators draw the fund and cover it.
+The cost is that the pool may lack the units, as when the seizure behind the payout was lost too. In that test the fund gains $99, the reserve is 99 short, and redemptions stop until somebody covers it, whom the fund can repay.
+
+## Whose units pay a debt
+
+At first each lost payment was burned from its owner's free units and liens as the log was read. [An independent test](breaking-the-gate-and-corrections.md) found two losses in that.
+
+| Option | Outcome |
+| --- | --- |
+| Cut liens as the log is read | A lost assignment came back after the lien was cut, as free units that backed nothing |
+| Burn nothing until the repair | Not built. Revived units would fill the allowance, and park deposits that were credited the first time |
+| **Free units at once, and liens at the repair** | Chosen |
+| Only the debtor's own account pays | One key kept both the payment and its sub-account's units |
+| All of the family's free units and liens pay before the pool | Not built. The commonest debt is a lost payout, which the venue credits again. It would liquidate a sub-account that had no part in it |
+| **The family's free units, the debtor's liens, the pool, and only then relatives' liens** | Chosen. What the pool pays is a shortfall, which operators can charge to the right relative. What it cannot pay would put the asset in doubt for everybody |
+
+`operator evidence` does not know how much of a debt relatives will pay, so its most cash at stake allows for any part. That can be higher than before by what the debtors' own liens leave.
 
 ## Smaller choices
 
@@ -82,7 +97,6 @@ Few ordinary seeds restore the gate's ledger: about one in a hundred. The first 
 
 ## What is left
 
-- **The venue does not know of a short reserve.** Build this first: it should put that asset in doubt. That needs a link message, a place in statements, a new cause of doubt that no price report ends, and the audit's side of each.
 - Nothing reports a silent signer. `gate_unpaid` shows only that redemptions wait.
 - The certified state lacks the cursor and what is owed, which `backing` needs to compare them with a chain.
 - A signer's commands have no turns of their own at a crowded leader. A transfer has no reference.

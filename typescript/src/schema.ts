@@ -1736,6 +1736,13 @@ export interface components {
             signer: components["schemas"]["Key"];
         };
         CommandResult: components["schemas"]["Accepted"] | components["schemas"]["SignedAnswer"] | components["schemas"]["Problem"];
+        /** @description Two final checkpoints that no one history has. Whoever signed both is a suspect. */
+        Conflict: {
+            /** @description The newest that the link had accepted. */
+            accepted: components["schemas"]["Certificate"];
+            /** @description The one that froze it. */
+            refused: components["schemas"]["Certificate"];
+        };
         /** @enum {string} */
         Consistency: "linearizable" | "committed";
         /** @description Another operator's signature on the same bytes. */
@@ -1874,6 +1881,10 @@ export interface components {
             reported: components["schemas"]["Price"];
             /** @enum {string} */
             type: "suspect";
+        } | {
+            backed: components["schemas"]["Rate"];
+            /** @enum {string} */
+            type: "reserve_short";
         };
         /**
          * @description The term and stamp of a block that its sender has seen. On a link, that is the newest checkpoint
@@ -3192,6 +3203,11 @@ export interface components {
             overtime: components["schemas"]["Overtime"];
             /** @enum {string} */
             type: "overtime";
+        } | {
+            asset: components["schemas"]["AssetId"];
+            backed: components["schemas"]["Rate"];
+            /** @enum {string} */
+            type: "reserve";
         };
         /** @description Markets and assets in the order of their ids, without their terms. */
         Names: {
@@ -3935,6 +3951,13 @@ export interface components {
             owner?: components["schemas"]["Key"] | null;
             /** @enum {string} */
             type: "gate_backlog";
+        } | {
+            /** @enum {string} */
+            type: "short_reserves";
+        } | {
+            peer: components["schemas"]["LedgerId"];
+            /** @enum {string} */
+            type: "conflict";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -4784,6 +4807,13 @@ export interface components {
         SeizureReason: "breach" | "release" | "lapse" | "settlement" | "pool_short" | "chosen" | "held";
         /** @enum {string} */
         Severity: "error" | "warning";
+        /** @description An asset whose gate holds less than is owed, as the venue last heard. */
+        ShortReserve: {
+            asset: components["schemas"]["AssetId"];
+            /** @description The share that it holds. */
+            backed: components["schemas"]["Rate"];
+            ledger: components["schemas"]["LedgerId"];
+        };
         /**
          * @description What a repair left `account` owing beyond its collateral. While there is any, the venue pays and
          *     releases nothing.
@@ -5219,6 +5249,14 @@ export interface components {
             /** @enum {string} */
             type: "gate_backlog";
             value: components["schemas"]["GateBacklog"];
+        } | {
+            /** @enum {string} */
+            type: "short_reserves";
+            value: components["schemas"]["ShortReserve"][];
+        } | {
+            /** @enum {string} */
+            type: "conflict";
+            value: components["schemas"]["Conflict"] | null;
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -5295,6 +5333,7 @@ export type Clock = components['schemas']['Clock'];
 export type Command = components['schemas']['Command'];
 export type CommandId = components['schemas']['CommandId'];
 export type CommandResult = components['schemas']['CommandResult'];
+export type Conflict = components['schemas']['Conflict'];
 export type Consistency = components['schemas']['Consistency'];
 export type Cosignature = components['schemas']['Cosignature'];
 export type Coverage = components['schemas']['Coverage'];
@@ -5501,6 +5540,7 @@ export type Seizure = components['schemas']['Seizure'];
 export type SeizureId = components['schemas']['SeizureId'];
 export type SeizureReason = components['schemas']['SeizureReason'];
 export type Severity = components['schemas']['Severity'];
+export type ShortReserve = components['schemas']['ShortReserve'];
 export type Shortfall = components['schemas']['Shortfall'];
 export type ShortfallPage = components['schemas']['ShortfallPage'];
 export type Side = components['schemas']['Side'];

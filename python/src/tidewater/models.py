@@ -60,11 +60,13 @@ class Asset(Listed):
 
 
 class Doubt(Model):
-    """Why nothing fills or is seized at a price: it is `old`, `halted` or `suspect`."""
+    """Why nothing fills or is seized at a price: `old`, `halted`, `suspect` or `reserve_short`."""
 
     type: str
     reported: Decimal | None = None
     """The suspect price."""
+    backed: Decimal | None = None
+    """The share of each unit that a short reserve holds."""
 
 
 class ListedMarket(Model):

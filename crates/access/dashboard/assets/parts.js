@@ -95,7 +95,7 @@ export const accountLink = (key) =>
 
 /** A price, and why nothing can trade at it if that is so. */
 export function priced(value, doubt) {
-  const why = { old: "stale", suspect: `suspect at ${price(doubt?.reported)}` }[doubt?.type];
+  const why = { old: "stale", suspect: `suspect at ${price(doubt?.reported)}`, reserve_short: "reserve short" }[doubt?.type];
   return element("span", {}, price(value), doubt ? badge(why ?? doubt.type, "warn") : "");
 }
 

@@ -74,7 +74,8 @@ fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
             Some(Doubt::Old) => old.push(name.clone()),
             Some(Doubt::Suspect { reported }) => suspect.push(format!("{name} at {reported}")),
             Some(Doubt::Halted) => halted.push(name.clone()),
-            None => {}
+            // Its ledger's gate has the finding.
+            Some(Doubt::ReserveShort { .. }) | None => {}
         }
     }
     let reporters = listings.terms.reporters.len();

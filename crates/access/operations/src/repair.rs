@@ -59,19 +59,34 @@ impl End {
         }
     }
 
-    /// A collateral ledger's totals and pools, once the pools have paid the debts at its gate.
-    async fn to_be_stated(&self) -> Result<(TotalsByOwner, Vec<Supply>)> {
+    /// What their owners' liens leave of the debts at a collateral ledger's gate, once that has recovered.
+    async fn debts(&self) -> Result<Vec<GateDebt>> {
         crate::reopening::require_recovered(&self.ledger).await?;
-        let (mut totals, mut supplies) = (self.totals().await?, self.ledger.supply().await?.value);
-        if self.ledger.gate_if_any().await?.is_some() {
-            let debts = self.ledger.gate_backlog(None).await?.value.debts;
-            for GateDebt { owner, asset, amount } in debts {
-                totals.add_paid(owner, asset, amount);
-                let own = supplies.iter_mut().filter(|it| it.asset.id == asset);
-                own.for_each(|it| it.pool -= it.pool.min(amount));
-            }
+        if self.ledger.gate_if_any().await?.is_none() {
+            return Ok(vec![]);
         }
-        Ok((totals, supplies))
+        let mut debts = self.ledger.gate_backlog(None).await?.value.debts;
+        for GateDebt { owner, asset, amount } in &mut debts {
+            let liens = self.ledger.holdings(*owner).await?.value.liens;
+            let own = liens.iter().filter(|it| it.asset == *asset);
+            own.for_each(|it| *amount -= it.remaining.min(*amount));
+        }
+        Ok(debts)
+    }
+
+    /// The two checkpoints that froze it, if a conflict did.
+    pub async fn conflict(&self) -> Result<Option<wire::Conflict>> {
+        // Before version 6 there is none, and a replica may not know the query.
+        let has_evidence = self.link.frozen.as_ref().is_some_and(|it| it.evidence.is_some());
+        if !has_evidence || self.ledger.versions().await?.value.active < wire::Version::V6.number()
+        {
+            return Ok(None);
+        }
+        let query = Query::Conflict { peer: self.link.peer };
+        match self.ledger.query(query, Consistency::Linearizable).await?.value {
+            View::Conflict(conflict) => Ok(conflict.map(|it| *it)),
+            _ => Err(Error::invalid("the ledger answered with another view".to_owned())),
+        }
     }
 
     /// Its keys, with those of its own replicas' `cards` in their seats.
@@ -252,13 +267,13 @@ pub fn read_half(path: &Path, ledger: &Ledger, view: &LedgerView) -> Result<Repa
 
 /// The most cash that a statement would move, going by both ends' totals and pools at present
 /// prices. It is too high by any results and payouts in flight, which a repair only sends again, and
-/// may be when a supply cap is nearly full.
+/// may be when a supply cap is nearly full. Relatives may pay any part of a debt at the gate.
 ///
 /// It is [`Error::Invalid`] if the venue has no sure price for units that differ, as after a restore
 /// that no report has followed. The venue would refuse the statement.
 pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
-    let (stated, supplies) = home.to_be_stated().await?;
-    let differences = venue.totals().await?.differences(&stated);
+    let (debts, supplies) = (home.debts().await?, home.ledger.supply().await?.value);
+    let differences = venue.totals().await?.differences(&home.totals().await?);
     let (listings, risk) = (venue.ledger.listings().await?.value, venue.ledger.risk().await?.value);
     let ignores_caps = runs(&venue.ledger, Change::RepairKeepsValues).await?;
     let held_seizures =
@@ -281,13 +296,18 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
         }
         let booked = listed.and(risk.assets.get(id.index()));
         let (mut units, mut owed, mut unseized) = (0, 0, 0);
+        let debts = debts.iter().filter(|it| it.asset == id).map(|it| (it.owner, it.amount.wide()));
+        let mut debts = BTreeMap::from_iter(debts);
+        let unpooled = (debts.values().sum::<i128>() - held.map_or(0, |it| it.pool.wide())).max(0);
         for (own, stated) in differences.iter().filter(|(own, _)| own.asset == id) {
             let seized = count_between(own.seized, stated.seized);
             let unpaid = count_between(stated.paid, own.paid);
-            units += seized.abs() + unpaid.abs();
+            let debt = debts.remove(&own.owner).unwrap_or(0);
+            units += seized.abs() + unpaid.abs().max((unpaid - debt).abs());
             owed += seized + unpaid;
             unseized += (-seized).max(0);
         }
+        units += debts.values().sum::<i128>();
         // Held units whose seizure the ledger forgot are listed twice, as not seized and as not returned.
         units += if holds_units { unseized } else { 0 };
         // An asset with no cap yet counts nothing of its pool.
@@ -298,7 +318,7 @@ pub async fn cash_at_stake([venue, home]: &[End; 2]) -> Result<Usd> {
             // Before version 5, the fund is charged for what finds no room, once seizures that never
             // ran are claims again.
             let no_room = if ignores_caps { 0 } else { owed + unseized - booked.room.wide() };
-            units += unexplained.abs().max(no_room);
+            units += unexplained.abs().max((unexplained + unpooled).abs()).max(no_room);
         }
         if units > 0 {
             let price = repair_price(&venue.ledger, name, listed).await?;

@@ -105,6 +105,11 @@ impl Lanes {
         self.ends.get(&(ledger, peer)).copied().unwrap_or_default()
     }
 
+    /// Whether `ledger` sends to `peer`.
+    pub fn is_open(&self, ledger: LedgerId, peer: LedgerId) -> bool {
+        !self.end(ledger, peer).silent
+    }
+
     /// Follows the freezes and repairs in a block of `ledger`, before its messages.
     pub fn follow_links(&mut self, ledger: LedgerId, record: &Record) {
         for event in &record.effects.events {
@@ -313,7 +318,8 @@ impl Lanes {
         out: &mut Findings,
     ) {
         use Message::{
-            CountPayouts, CountSeizures, LowerMinimum, MoveAnswered, Overtime, ReleaseRefused, Runs,
+            CountPayouts, CountSeizures, LowerMinimum, MoveAnswered, Overtime, ReleaseRefused,
+            Reserve, Runs,
         };
         let moves_money = |message: &Message| {
             !matches!(
@@ -324,6 +330,7 @@ impl Lanes {
                     | CountSeizures
                     | CountPayouts
                     | Overtime { .. }
+                    | Reserve { .. }
                     | Runs { .. }
             )
         };

@@ -168,7 +168,13 @@ impl Money {
     pub fn execute(&mut self, block: &Executed, out: &mut Findings) -> Vec<SeizureCause> {
         let (due, causes) = match block.ledger.index().checked_sub(1) {
             None => self.venue.execute(block, out),
-            Some(place) => (self.collateral[place].execute(block, out), vec![]),
+            Some(place) => {
+                let ledger = &mut self.collateral[place];
+                let due = ledger.execute(block, out);
+                let is_open = self.lanes.is_open(block.ledger, LedgerId::VENUE);
+                ledger.check_told_reserves(&block.record.effects.sent, is_open, out);
+                (due, vec![])
+            }
         };
         self.lanes.check_sent(block.ledger, &due, block.record, out);
         self.lanes.send(block.ledger, block.record, out);

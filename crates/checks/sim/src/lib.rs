@@ -11,6 +11,7 @@ mod cluster;
 mod disasters;
 mod disguises;
 mod feeds;
+mod liar;
 mod logbook;
 mod memory;
 mod nemesis;
@@ -90,6 +91,10 @@ pub fn run(seed: u64) -> Outcome {
         disguises.heal(&mut cluster);
         nemesis.heal(&mut cluster);
         for_observers.heal(&mut cluster);
+        if setup.has_liar {
+            cluster.suffer_a_liar();
+            disasters.storm = world.now();
+        }
         cluster.examine();
         while logbook.is_clean() && !logbook.is_finished() {
             disasters.await_reopening(&cluster);

@@ -101,7 +101,11 @@ impl Cluster {
     }
 
     /// With a deployment file that lists this holder, and the present holders of the other seats.
-    fn replica_config(&self, seat @ (ledger, replica): Seat, generation: u64) -> replica::Config {
+    pub(crate) fn replica_config(
+        &self,
+        seat @ (ledger, replica): Seat,
+        generation: u64,
+    ) -> replica::Config {
         let (identity, own) = holder(seat, generation);
         let mut deployment = self.logbook.updated(&self.setup.deployment);
         Arc::make_mut(&mut deployment).ledgers[ledger.index()].replicas[replica.index()] = own;

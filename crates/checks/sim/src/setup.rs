@@ -35,6 +35,10 @@ pub(crate) struct Setup {
     pub(crate) has_restores: bool,
     /// Whether one asset comes and goes through a gate.
     pub(crate) has_gate: bool,
+    /// Whether tokens are stolen from behind it, so that the venue puts that asset in doubt.
+    pub(crate) has_thefts: bool,
+    /// Whether a leader lies about heights and stamps, once the other faults have healed.
+    pub(crate) has_liar: bool,
     /// Whether [`LATECOMER`] is added during the run, and then retired.
     pub(crate) has_latecomer: bool,
     /// Whether lagging relays are the only fault, so that no outage excuses a late seizure.
@@ -114,6 +118,9 @@ impl Setup {
             has_gate: seed.is_multiple_of(3)
                 && deployment.founding_version.is_some()
                 && !has_only_lag,
+            has_thefts: seed % 48 == 24,
+            // A restored ledger may still be closed then.
+            has_liar: matches!(seed % 64, 21 | 38 | 53 | 61) && disasters >= 2,
             has_latecomer,
             has_only_lag,
             has_last_crash: seed % 16 == 5,

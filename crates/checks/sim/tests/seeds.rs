@@ -19,8 +19,9 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
         panic!("seed {seed} failed {why}\nrepeat it with `{}`", command_to_repeat(*seed));
     }
 
-    // That message needs a top-up between two repairs of a restored ledger, which few seeds have.
-    let seen = summary.counts.keys().filter(|what| *what != "message StatedTopUps");
+    // Few seeds have a top-up between two repairs of a restored ledger, or a short reserve.
+    let rare = ["message StatedTopUps", "message Reserve"];
+    let seen = summary.counts.keys().filter(|what| !rare.contains(&what.as_str()));
     let kinds = |prefix| seen.clone().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
@@ -95,4 +96,12 @@ fn ledgers_of_version_4_are_upgraded_and_activated_amid_faults() {
 fn a_link_reopens_when_it_is_repaired_just_after_a_long_outage() {
     let failures = run_many([700_701, 770_494].into_iter(), 1, |_| true).failures;
     assert_eq!(failures.first_key_value(), None);
+}
+
+#[test]
+fn a_lying_leader_ends_no_lien_and_a_theft_puts_its_asset_in_doubt() {
+    let cores = host::Host::real().threads.parallelism();
+    let summary = run_many([21, 38, 24].into_iter(), cores, |_| true);
+    assert_eq!(summary.failures.first_key_value(), None);
+    assert!(summary.counts["lying leaders"] > 0 && summary.counts["message Reserve"] > 0);
 }

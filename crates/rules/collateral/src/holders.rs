@@ -79,6 +79,11 @@ impl Holders {
         holders.map(|(key, _)| *key).take(SUB_ACCOUNTS_PER_PAGE).collect()
     }
 
+    /// In any order.
+    pub fn holdings(&self) -> impl Iterator<Item = &(Key, AssetId)> {
+        self.holders.unordered().map(|(holding, _)| holding)
+    }
+
     pub fn warm(&self, holdings: &[(Key, AssetId)]) {
         self.holders.warm(holdings.iter().copied());
     }

@@ -109,6 +109,7 @@ impl Rules for Collateral {
             self.warm_commands(commands);
             outcomes.extend(commands.iter().map(|command| self.run(context, command)));
         }
+        self.announce_reserves(context);
         self.issue_slots(context);
         outcomes
     }

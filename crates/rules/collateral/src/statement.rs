@@ -70,6 +70,7 @@ impl Totals {
 impl Collateral {
     pub(crate) fn send_statement(&mut self, context: &mut Context) {
         self.totals.skips_payouts = false;
+        let reserves = self.state_reserves(context);
         let (height, version) = (context.block.height, context.version);
         let liens = self.liens.iter().filter(|lien| lien.ends_at() > height).flat_map(|lien| {
             let Lien { id, owner, asset, remaining, expiry, .. } = *lien;
@@ -85,6 +86,7 @@ impl Collateral {
             .chain(totals)
             .chain(pools)
             .chain(overtime)
+            .chain(reserves)
             .chain([Message::StatementEnd { height }]);
         statement.for_each(|message| context.send(LedgerId::VENUE, message));
         self.totals.top_ups.end_statement(context);

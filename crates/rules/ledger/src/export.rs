@@ -38,10 +38,12 @@ fn queries<R: Rules>(ledger: &Ledger<R>) -> Box<dyn Iterator<Item = Query> + Sen
         let statements = peers.into_iter().map(|ledger| Query::Statement { ledger, skip: 0 });
         let accounts = holders.map(|account| Query::Account { account });
         let held = Some(Query::HeldSeizures { after: None }).filter(is_answered);
+        let reserves = Some(Query::ShortReserves).filter(is_answered);
         Box::new(
             [Query::Ledger, Query::Listings, Query::Risk]
                 .into_iter()
                 .chain(overtimes)
+                .chain(reserves)
                 .chain(totals)
                 .chain(statements)
                 .chain(accounts)

@@ -9,9 +9,9 @@ use runner::Runner;
 use table::Listed;
 use wire::{
     Action, AddedLedger, Basis, BlockInfo, Bound, Change, Command, CommandId, Delivery, Deployment,
-    Done, Downtime, Effects, Event, Key, KeySet, LedgerId, LedgerView, LinkView, Message,
+    Done, Downtime, Effects, Event, Height, Key, KeySet, LedgerId, LedgerView, LinkView, Message,
     Operation, Outcome, Payload, Protocol, Query, REVOCATIONS_MAX, Receipt, Refusal, ReplicaInfo,
-    Restore, Revocation, Span, Verified, Version, Versions, View, latest_keys,
+    Restore, Revocation, Span, Stamp, Verified, Version, Versions, View, latest_keys,
 };
 
 use crate::backlog::Backlog;
@@ -66,9 +66,11 @@ pub struct Ledger<R> {
     revoked: Revoked,
     /// It is stored from version 5 on.
     overtaken: Overtaken,
-    /// These two are stored from version 6 on.
+    /// These three are stored from version 6 on.
     pub(crate) closed: bool,
     sessions: Sessions,
+    /// The stamp of the last block of that version that raised the height.
+    pub(crate) raised_at: Stamp,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -94,6 +96,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             overtaken,
             closed,
             sessions,
+            raised_at,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
@@ -107,7 +110,8 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             overtaken.serialize(writer)?;
         }
         if *version >= Version::V6 {
-            (closed, sessions).serialize(writer)?;
+            (closed, sessions, raised_at).serialize(writer)?;
+            links.iter().try_for_each(|link| link.accepted().serialize(writer))?;
         }
         Ok(())
     }
@@ -118,7 +122,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
         let version = Version::deserialize_reader(reader)?;
         let (gate, protocol, replicas, last, clock_offset, effort) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (links, added, restores, receipts, rules) =
+        let (mut links, added, restores, receipts, rules): (Vec<Link>, _, _, _, _) =
             BorshDeserialize::deserialize_reader(reader)?;
         let changes = match version.has(Change::ProposalsExpireOnChange) {
             true => Changes::deserialize_reader(reader)?,
@@ -132,10 +136,13 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             true => Overtaken::deserialize_reader(reader)?,
             false => Overtaken::default(),
         };
-        let (closed, sessions) = match version >= Version::V6 {
+        let (closed, sessions, raised_at) = match version >= Version::V6 {
             true => BorshDeserialize::deserialize_reader(reader)?,
             false => Default::default(),
         };
+        for link in links.iter_mut().filter(|_| version >= Version::V6) {
+            link.set_accepted(BorshDeserialize::deserialize_reader(reader)?);
+        }
         let backlog = Backlog::default();
         Ok(Self {
             version,
@@ -158,6 +165,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             overtaken,
             closed,
             sessions,
+            raised_at,
         })
     }
 }
@@ -213,6 +221,7 @@ impl<R: Rules> Ledger<R> {
             overtaken: Overtaken::default(),
             closed: false,
             sessions: Sessions::default(),
+            raised_at: Stamp(0),
         })
     }
 
@@ -287,6 +296,7 @@ impl<R: Rules> Ledger<R> {
             overtaken: Overtaken::default(),
             closed: false,
             sessions: Sessions::default(),
+            raised_at: Stamp(0),
         })
     }
 
@@ -353,10 +363,19 @@ impl<R: Rules> Ledger<R> {
         term: u64,
         block: &CheckedBlock,
     ) -> Executed {
-        // Only a faulty leader logs a fall. Refusing it would stop every replica, at each restart too.
-        let (stamp, height) =
-            (block.stamp.max(self.last.stamp), block.height.max(self.last.height));
-        let now = BlockInfo { number, term, stamp, height };
+        self.apply_at(runner, (number, term), block, self.paced_height(block))
+    }
+
+    /// The same at any `height`, so that one block of a test can stand for hours of empty ones.
+    #[doc(hidden)]
+    pub fn apply_at(
+        &mut self,
+        runner: Runner,
+        (number, term): (u64, u64),
+        block: &CheckedBlock,
+        height: Height,
+    ) -> Executed {
+        let now = self.place((number, term), block, height);
         assert!(
             number > self.last.number && block.version >= self.version,
             "block {now:?} cannot follow {:?}",
@@ -511,6 +530,9 @@ impl<R: Rules> Ledger<R> {
                     orders.iter().filter(|it| self.can_never_run(it)).copied().collect(),
                 ))
             }
+            Query::Conflict { peer } => {
+                Ok(View::Conflict(self.links[self.link_index(peer)?].conflict().map(Box::new)))
+            }
             Query::Reopening => Ok(View::Reopening(self.reopening())),
             Query::Mandates => Ok(View::Mandates(self.mandates().to_vec())),
             Query::Versions => Ok(View::Versions(Versions {
@@ -533,6 +555,7 @@ impl<R: Rules> Ledger<R> {
             | Query::LastChange { .. }
             | Query::Outcome { .. }
             | Query::Revoked { .. }
+            | Query::Conflict { .. }
             | Query::Reopening
             | Query::Mandates
             | Query::Versions

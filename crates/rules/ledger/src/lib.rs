@@ -30,6 +30,7 @@ mod sending;
 mod sessions;
 mod shards;
 pub mod stored;
+mod time;
 mod totals;
 mod versions;
 

@@ -7,6 +7,7 @@
 mod ages;
 mod bound;
 mod certificate;
+mod conflict;
 mod excerpt;
 mod lane;
 mod light_client;

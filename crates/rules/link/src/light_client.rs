@@ -167,8 +167,7 @@ impl LightClient {
     ) -> Result<Accepted<'a>, ProofFault> {
         let Proof { certificate: Certificate { checkpoint, .. }, run } = proof.0.proof();
         let messages = self.unapplied(proof.0.proof())?;
-        let mut heads = self.lanes.iter().zip(&checkpoint.lanes);
-        if heads.any(|(tree, head)| tree.size() == head.size && tree.head() != *head) {
+        if self.has_other_root_than(checkpoint) {
             return Err(ProofFault::WrongRoot);
         }
         let next_epoch = match checkpoint.next_keys {
@@ -194,6 +193,12 @@ impl LightClient {
         }
         (self.epoch, self.keys) = (next_epoch, checkpoint.next_keys.unwrap_or(self.keys));
         Ok(Accepted { messages, is_newest })
+    }
+
+    /// Whether a lane is applied exactly as far as `checkpoint` has it, and has another root.
+    pub(crate) fn has_other_root_than(&self, checkpoint: &Checkpoint) -> bool {
+        let mut heads = self.lanes.iter().zip(&checkpoint.lanes);
+        heads.any(|(tree, head)| tree.size() == head.size && tree.head() != *head)
     }
 
     fn would_be_newest(&self, checkpoint: &Checkpoint) -> bool {

@@ -28,6 +28,9 @@ pub struct Link {
     pub(crate) last_checkpoint: Option<(Stamp, Occasion)>,
     pub(crate) recovery: Recovery,
     pub(crate) retired: bool,
+    /// See [`accepted`](Self::accepted).
+    #[borsh(skip)]
+    pub(crate) accepted: Option<Arc<Certificate>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +79,7 @@ impl Link {
             last_checkpoint: None,
             recovery,
             retired,
+            accepted: None,
         }
     }
 
@@ -117,7 +121,7 @@ impl Link {
             || self.would_lapse_on_arrival(proposed, proof);
         match proposed.is_news(proof) {
             Ok(true) if !must_wait => Ok(true),
-            _ if self.outbox.is_contradicted_by(checkpoint) => Ok(true),
+            _ if self.is_contradicted_by(checkpoint) => Ok(true),
             Ok(true) => Err(ProofFault::Backlogged),
             verdict => verdict,
         }
@@ -178,9 +182,7 @@ impl Link {
             new.and_then(|_| proposed.accept(proposed.authenticate(&checked)?, Version::CURRENT));
         match accepted.map(drop) {
             Ok(()) => Ok(Some(checked)),
-            Err(_) if self.outbox.is_contradicted_by(checkpoint) => {
-                Ok(Some(checked.without_messages()))
-            }
+            Err(_) if self.is_contradicted_by(checkpoint) => Ok(Some(checked.without_messages())),
             Err(fault) => Err(fault),
         }
     }
@@ -212,7 +214,7 @@ impl Link {
             return Ok(Received::Froze(cause));
         }
         let authentic = self.inbox.authenticate(checked)?;
-        if self.outbox.is_contradicted_by(checkpoint) {
+        if self.is_contradicted_by(checkpoint) {
             self.freeze_on(certificate, FreezeCause::Contradiction, version);
             return Ok(Received::Froze(FreezeCause::Contradiction));
         }
@@ -222,6 +224,9 @@ impl Link {
         }
         let before = self.inbox.lanes[usize::from(run.lane)].frontier().clone();
         let accepted = self.inbox.accept(authentic, version)?;
+        if version >= Version::V6 {
+            self.keep_if_newest(certificate);
+        }
         self.outbox.prune_to(checkpoint);
         self.bound.see(checkpoint);
         if needs_echo && self.is_restating() {
@@ -330,6 +335,10 @@ impl Link {
             lane_epoch: self.recovery.lane_epoch,
             retired: self.retired,
         }
+    }
+
+    fn is_contradicted_by(&self, checkpoint: &Checkpoint) -> bool {
+        self.outbox.is_contradicted_by(checkpoint) || self.conflicts_with(checkpoint)
     }
 
     fn require_thawed(&self) -> Result<(), ProofFault> {

@@ -147,7 +147,7 @@ impl Link {
         let old_lanes = self.outbox.restart(epoch, own_keys);
         self.inbox.restart(epoch, peer_keys);
         self.bound.forget_proven();
-        self.frozen = None;
+        (self.frozen, self.accepted) = (None, None);
         let at_venue = self.inbox.destination == LedgerId::VENUE;
         self.recovery = Recovery {
             lane_epoch: epoch,

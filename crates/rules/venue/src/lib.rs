@@ -35,6 +35,7 @@ mod preview;
 mod reading;
 mod records;
 mod reports;
+mod reserves;
 mod restore;
 mod scopes;
 mod settlement;

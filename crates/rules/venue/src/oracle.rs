@@ -197,9 +197,14 @@ impl Venue {
             }
         }
         for asset in &mut self.shared.listings.assets {
-            let low = asset.pricing.low();
-            if asset.pricing.assess(now, age_max, MarketStatus::Open, pause) {
+            let (low, backed) = (asset.pricing.low(), self.shared.reserves.backed(&asset.terms));
+            let is_share_new = std::mem::replace(&mut asset.pricing.backed, backed) != backed;
+            let is_doubt_new = asset.pricing.assess(now, age_max, MarketStatus::Open, pause);
+            if is_doubt_new {
                 announce(Priced::Asset { asset: asset.terms.id }, &asset.pricing);
+            }
+            if is_doubt_new || is_share_new {
+                self.shared.listings.epoch += u64::from(!is_doubt_new);
                 let step = gap(low, asset.pricing.low());
                 let claimed = self.treasury[asset.terms.id].claimed;
                 self.treasury.fund.survey.drift(worth_floor(claimed, step, Rate::ZERO));

@@ -60,6 +60,9 @@ pub(crate) struct Shared {
     /// shortfall. [`stored`](crate::stored) saves them.
     #[borsh(skip)]
     pub keeps_lapsed_on: Vec<LedgerId>,
+    /// [`stored`](crate::stored) saves them.
+    #[borsh(skip)]
+    pub reserves: crate::reserves::Reserves,
     pub pause: Option<Pause>,
     pub current_move: Move,
     /// Liquidations charge no fee before this.
@@ -164,6 +167,7 @@ impl Shared {
             old_prices: OldPrices::default(),
             unreported_since_restore: vec![],
             keeps_lapsed_on: vec![],
+            reserves: Default::default(),
             pause: None,
             current_move: Move::default(),
             free_until: Stamp(0),

@@ -16,7 +16,7 @@ impl BorshSerialize for Venue {
             self;
         (VERSION_MARKER, Version::V6).serialize(writer)?;
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
-        shared.links.overtimes.serialize(writer)?;
+        (&shared.links.overtimes, &shared.reserves).serialize(writer)?;
         shared.keeps_lapsed_on.serialize(writer)?;
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
@@ -34,7 +34,9 @@ impl BorshDeserialize for Venue {
         let scratch = Default::default();
         let mut venue =
             Self { shared, traders, books, treasury, reporting, sweep, allowance, scratch };
-        venue.shared.links.overtimes = BorshDeserialize::deserialize_reader(reader)?;
+        (venue.shared.links.overtimes, venue.shared.reserves) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        venue.shared.copy_reserves();
         venue.shared.keeps_lapsed_on = BorshDeserialize::deserialize_reader(reader)?;
         (venue.treasury.shortfalls, venue.shared.unreported_since_restore) =
             BorshDeserialize::deserialize_reader(reader)?;

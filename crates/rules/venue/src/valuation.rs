@@ -50,7 +50,7 @@ impl Classes<'_> {
         let added = self.live - vouched;
         let reported = worth_floor(added, asset.pricing.reported_low(), asset.haircut());
         let accepted = asset.credit(self.live) - asset.credit(added) + reported;
-        let benefit = match asset.pricing.in_doubt() {
+        let benefit = match asset.pricing.is_unsure() {
             true => asset.credit(vouched) + asset.credit(self.excused),
             false => Usd::ZERO,
         };

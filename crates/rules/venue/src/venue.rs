@@ -226,6 +226,7 @@ impl Venue {
     ) -> Vec<Outcome> {
         let reports = commands.iter().filter(|command| command.action.is_report());
         let reported = reports.map(|command| self.take_report(context, command)).collect();
+        self.shared.follow_reserves(context, inbox);
         self.update_prices(context);
         self.custody().set_default_caps(context);
         self.treasury.lower_minimums(context, &self.shared);

@@ -79,6 +79,7 @@ impl Venue {
             &Query::Overtime { ledger } if self.shared.links.ledgers().any(|it| it == ledger) => {
                 View::Overtime(self.shared.links.overtimes.of(ledger))
             }
+            Query::ShortReserves => View::ShortReserves(self.shared.reserves.view()),
             Query::Unreturned => View::Unreturned(self.treasury.unreturned.view()),
             Query::RepairPrices => View::RepairPrices(self.shared.repair_prices()),
             _ => return Err(Refusal::WrongLedger),

@@ -171,7 +171,7 @@ impl Message {
             | Self::SeizuresExecuted { .. }
             | Self::MoveRequested { .. }
             | Self::MoveAnswered { .. } => Version::V4,
-            Self::Overtime { .. } => Version::V6,
+            Self::Overtime { .. } | Self::Reserve { .. } => Version::V6,
             Self::Locked { .. }
             | Self::ReleaseAsked { .. }
             | Self::SeizureResult { .. }
@@ -194,6 +194,12 @@ impl Message {
     /// Whether a peer may skip it without harm. Any other message goes only to a peer that has proved
     /// that it can read it.
     pub fn may_be_skipped(&self) -> bool {
-        matches!(self, Self::Runs { .. } | Self::StatedTopUps { .. } | Self::Overtime { .. })
+        matches!(
+            self,
+            Self::Runs { .. }
+                | Self::StatedTopUps { .. }
+                | Self::Overtime { .. }
+                | Self::Reserve { .. }
+        )
     }
 }

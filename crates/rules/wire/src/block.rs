@@ -8,7 +8,7 @@ use crate::derives::{Deserialize, Serialize, ToSchema};
 use crate::*;
 
 /// Stands before the version, where version 1 had a stamp or a block's number.
-const VERSION_MARKER: u64 = u64::MAX;
+pub(crate) const VERSION_MARKER: u64 = u64::MAX;
 
 /// One log entry. Its number and term are those of the entry, so numbers rise but have gaps.
 ///

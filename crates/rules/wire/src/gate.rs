@@ -21,7 +21,7 @@ pub const GATE_QUEUE_MAX: usize = 10_000;
 pub const GATE_CALLS_MAX: usize = 16;
 /// The most deposits that are parked one by one. Later ones join their asset's [`PARKED_TOGETHER`].
 pub const GATE_PARKED_MAX: usize = 1_000;
-/// The most debts that wait for a repair. The pool pays any more at once.
+/// The most debts that wait for a repair. With one more, all are settled at once.
 pub const GATE_DEBTS_MAX: usize = 10_000;
 /// The greatest cursor or first slot, so that every JSON parser reads them and later slots exactly.
 pub const GATE_POSITION_MAX: u64 = 1 << 52;
@@ -263,6 +263,16 @@ pub struct GateDebt {
     pub amount: Amount,
 }
 
+/// An asset whose gate holds less than is owed, as the venue last heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct ShortReserve {
+    pub ledger: LedgerId,
+    pub asset: AssetId,
+    /// The share that it holds.
+    pub backed: Rate,
+}
+
 /// One thing that the gate did with `amount` of an asset.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -299,7 +309,7 @@ pub enum GateEntryKind {
     RedemptionRefunded,
     /// The outside paid a redemption that a restore lost, so its owner owes the units.
     RedemptionForgotten,
-    /// The owner's units are burned for that debt.
+    /// The owner's units are burned for that debt, or for that of the relative in `reference`.
     DebtBurned,
     /// The rest of that debt counts as a payout, which the venue's repair takes from the owner's cash.
     DebtPassed,

@@ -35,6 +35,11 @@ impl LogEntry {
         Ok((Self { bytes, block_length }, block))
     }
 
+    /// The stamp of the block in an entry with these bytes, read without the rest.
+    pub fn stamp_of(mut bytes: &[u8]) -> Option<Stamp> {
+        Version::read(crate::block::VERSION_MARKER, &mut bytes).ok().map(|(_, stamp)| Stamp(stamp))
+    }
+
     /// The encoding of its block.
     pub fn block(&self) -> Bytes {
         self.bytes.slice(..self.block_length)

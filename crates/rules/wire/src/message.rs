@@ -84,6 +84,9 @@ pub enum Message {
     /// To the venue, alone or in a statement: which liens outlive their expiry. A statement without it
     /// says that none does.
     Overtime { overtime: Overtime },
+    /// To the venue, alone or in a statement: the share of what is owed of `asset` that its gate's reserve
+    /// holds. A statement without it says that the reserve is whole.
+    Reserve { asset: AssetId, backed: Rate },
 }
 
 impl Message {

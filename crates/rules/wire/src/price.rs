@@ -26,6 +26,8 @@ pub enum Doubt {
     Halted,
     /// It is reported at over twice, or under half, a price that was accepted lately.
     Suspect { reported: Price },
+    /// It is an asset whose gate holds only this share of what is owed. Its price is neither old nor suspect.
+    ReserveShort { backed: Rate },
 }
 
 impl fmt::Display for Doubt {
@@ -34,6 +36,9 @@ impl fmt::Display for Doubt {
             Self::Old => write!(f, "too old"),
             Self::Halted => write!(f, "halted"),
             Self::Suspect { reported } => write!(f, "suspect, at {reported}"),
+            Self::ReserveShort { backed } => {
+                write!(f, "in doubt, since its reserve holds only {backed} of each unit")
+            }
         }
     }
 }
@@ -47,7 +52,7 @@ impl Listings {
             .map(|it| (&*it.asset.name, Priced::Asset { asset: it.asset.id }, it.doubt));
         markets.chain(assets).filter_map(|(name, of, doubt)| match doubt? {
             Doubt::Suspect { reported } => Some((name, of, reported)),
-            Doubt::Old | Doubt::Halted => None,
+            Doubt::Old | Doubt::Halted | Doubt::ReserveShort { .. } => None,
         })
     }
 }

@@ -31,11 +31,21 @@ pub struct Freeze {
     pub evidence: Option<Certificate>,
 }
 
+/// Two final checkpoints that no one history has. Whoever signed both is a suspect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+pub struct Conflict {
+    /// The newest that the link had accepted.
+    pub accepted: Certificate,
+    /// The one that froze it.
+    pub refused: Certificate,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FreezeCause {
-    /// The peer's keys signed for something that this ledger never sent, or signed two handovers.
+    /// The peer's keys signed for something that this ledger never sent, or two checkpoints that conflict.
     Contradiction,
     /// The peer has frozen its end.
     Peer,

@@ -54,7 +54,7 @@ impl SubAccount {
 impl Key {
     /// What a parent and all its sub-accounts have in common.
     #[inline]
-    fn family(&self) -> &[u8] {
+    pub fn family(&self) -> &[u8] {
         &self.0[..FAMILY_BYTES]
     }
 

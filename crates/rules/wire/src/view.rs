@@ -80,6 +80,10 @@ pub enum Query {
     Gate,
     /// Collateral ledger, from version 6: what waits at its gate, or only what names `owner`.
     GateBacklog { owner: Option<Key> },
+    /// Venue, from version 6: the assets whose ledgers have said that their reserves are short.
+    ShortReserves,
+    /// Either ledger, from version 6: the two checkpoints of `peer` whose conflict froze the link, if one did.
+    Conflict { peer: LedgerId },
 }
 
 /// The answer to a [`Query`].
@@ -124,6 +128,8 @@ pub enum View {
     Unreturned(Vec<Unreturned>),
     Gate(Option<Box<GateView>>),
     GateBacklog(GateBacklog),
+    ShortReserves(Vec<ShortReserve>),
+    Conflict(Option<Box<Conflict>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

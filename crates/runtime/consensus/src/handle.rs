@@ -14,12 +14,12 @@ use crate::duties::leader::{self, Directive};
 use crate::duties::reads;
 use crate::format::Block;
 use crate::net::Traffic;
-use crate::net::protocol::{ActiveVersion, Request};
+use crate::net::protocol::{ActiveVersion, Request, Response};
 use crate::node::{Node, Note};
 use crate::standby::{Shipper, Unshipped};
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Position, Progress, Refusal, SEATS, Seat};
-use crate::{Held, Observers, Readiness, StartError, StateMachine, Status, Vitals};
+use crate::{Held, Observers, Readiness, Screen, StartError, StateMachine, Status, Vitals};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
@@ -78,6 +78,20 @@ impl Consensus {
     /// at least once a `pace`. Call it once. `vitals` must return at once, and must not hold this handle.
     pub fn watch_over(&self, pace: Duration, vitals: impl Fn() -> Vitals + Send + Sync + 'static) {
         self.node.signs.connect(pace, Box::new(vitals));
+    }
+
+    /// Has `screen` judge every append before it is stored. Call it once, as soon as this has started.
+    /// `screen` must not hold this handle.
+    pub fn screen_with(&self, screen: Arc<dyn Screen>) {
+        assert!(self.node.signs.screen.set(screen).is_ok(), "a replica has one screen");
+    }
+
+    /// The opinion of a peer's screen. Unlike a note, its answer cannot be crowded out by a third replica.
+    pub async fn ask_screen(&self, seat: Seat) -> Option<Bytes> {
+        match self.node.peers.call(seat, Traffic::Control, Request::Opinion).await {
+            Ok(Response::Piece(opinion)) => Some(opinion),
+            _ => None,
+        }
     }
 
     /// Present while this replica has yet to make good a folder that it found empty, damaged or old.

@@ -7,7 +7,7 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `config`, `error`, `machine`, `status` | The public types |
+//! | `config`, `error`, `machine`, `screen`, `status` | The public types |
 //! | `format` | Entries, votes and labels, as stored and sent |
 //! | `disk` | The data folder |
 //! | `hold` | The purged entries that an observer still needs |
@@ -38,6 +38,7 @@ mod net;
 mod node;
 mod raft;
 mod recovery;
+mod screen;
 mod serve;
 mod service;
 mod snapshots;
@@ -59,6 +60,7 @@ pub use machine::{
 pub use net::health::Vitals;
 pub use net::protocol::VERSION;
 pub use node::Note;
+pub use screen::{Screen, Screened};
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};
 

@@ -8,6 +8,7 @@
 //! | `serve` | Reads calls, and answers queries, feeds and streams |
 //! | `lead` | On the leader: checks commands and proofs, cuts blocks, and sends receipts |
 //! | `attest` | Has one follower check each batch of trades beside the leader, for the other three |
+//! | `stamps` | On a follower: stores no block that is stamped far ahead, and signs none that came late |
 //! | `execute` | Checks committed blocks again, and executes them on a thread of its own |
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
@@ -43,6 +44,7 @@ mod routes;
 mod run;
 mod serve;
 mod sign;
+mod stamps;
 pub mod standby;
 
 pub use config::{Config, KeyRing, Options};

@@ -17,6 +17,7 @@ use crate::execute::Head;
 use crate::metrics::Metrics;
 use crate::pulls::Pulls;
 use crate::reports::Reports;
+use crate::stamps::Stamps;
 use crate::{Config, config, fingerprint};
 
 /// How long a [barrier](Node::barrier) may wait for a leader and for execution.
@@ -41,6 +42,7 @@ pub struct Node {
     pub prepared_at: [AtomicU64; wire::KEYS],
     pub pulls: parking_lot::Mutex<Pulls>,
     pub anchor: Anchor,
+    pub stamps: Arc<Stamps>,
     pub reports: Reports,
     pub fingerprints: watch::Sender<fingerprint::Recent>,
     pub metrics: Arc<Metrics>,

@@ -58,6 +58,7 @@ fn messages() -> Vec<Message> {
         Message::MoveRequested { lien, owner, amount: Some(amount), deadline: height, seize_max },
         Message::MoveAnswered { lien, deadline: height, granted: true },
         Message::Overtime { overtime: Overtime { from: height, heights: 864_000 } },
+        Message::Reserve { asset, backed: Rate(995_000) },
     ]
 }
 

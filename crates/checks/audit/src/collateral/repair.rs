@@ -45,7 +45,15 @@ impl Collateral {
         };
         let overtime = self.overtime.filter(|it| it.heights > 0);
         let overtime = overtime.map(|overtime| Message::Overtime { overtime });
-        let due = liens.chain(totals).chain(pools).chain(overtime).chain([end]).filter(counts);
+        let reserves = self.short_reserves().into_iter();
+        let reserves = reserves.map(|(asset, backed)| Message::Reserve { asset, backed });
+        let due = liens
+            .chain(totals)
+            .chain(pools)
+            .chain(overtime)
+            .chain(reserves)
+            .chain([end])
+            .filter(counts);
         let due: BTreeSet<_> = due.map(|message| encode(&message)).collect();
         // It also tells what each lien has added since a restore.
         let is_top_up = |message: &Message| {
@@ -89,7 +97,11 @@ impl Collateral {
             }
             (_, View::Gate(view)) => self.gate = view.map(|it| Gate::import(*it)),
             (_, View::GateBacklog(backlog)) => {
-                self.gate.iter_mut().for_each(|gate| gate.import_backlog(&backlog))
+                let short_reserves = self.short_reserves();
+                if let Some(gate) = &mut self.gate {
+                    gate.import_backlog(&backlog);
+                    gate.import_told(short_reserves);
+                }
             }
             (_, View::Overtime(overtime)) => self.overtime = Some(overtime),
             (_, View::Totals(page)) => page.into_iter().for_each(|it| self.totals.set(it)),

@@ -76,9 +76,13 @@ fn is_within(one: Price, other: Price, factor: i128) -> bool {
     one.wide() <= factor * other.wide() && other.wide() <= factor * one.wide()
 }
 
+fn may_hold_a_jump(doubt: Doubt) -> bool {
+    matches!(doubt, Doubt::Suspect { .. } | Doubt::Halted)
+}
+
 impl Doubts {
     pub fn declare(&mut self, of: Priced, doubt: Option<Doubt>, now: Stamp) {
-        let before = self.declared.remove(&of).filter(|(before, _)| *before != Doubt::Old);
+        let before = self.declared.remove(&of).filter(|(before, _)| may_hold_a_jump(*before));
         let since = before.map_or(now, |(_, since)| since);
         self.declared.extend(doubt.map(|doubt| (of, (doubt, since))));
     }
@@ -116,7 +120,20 @@ impl Doubts {
     }
 
     pub fn any_is_suspect_or_old(&self) -> bool {
-        self.declared.values().any(|(doubt, _)| *doubt != Doubt::Halted)
+        self.declared.values().any(|(doubt, _)| matches!(doubt, Doubt::Suspect { .. } | Doubt::Old))
+    }
+
+    /// The assets that are declared to be in doubt for their reserves alone.
+    pub fn short_reserves(&self) -> impl Iterator<Item = AssetId> {
+        self.declared.iter().filter_map(|it| match it {
+            (&Priced::Asset { asset }, (Doubt::ReserveShort { .. }, _)) => Some(asset),
+            _ => None,
+        })
+    }
+
+    /// Counts `price` among the lowest that an asset has had during its doubt.
+    pub fn note_low(&mut self, of: Priced, price: Price) {
+        self.reported.entry(of).and_modify(|it| it.0 = it.0.min(price));
     }
 
     pub fn final_price(&self, priced: Priced) -> Option<Price> {
@@ -127,7 +144,7 @@ impl Doubts {
 
 impl Venue {
     pub(super) fn declare_doubt(&mut self, of: Priced, doubt: Option<Doubt>) {
-        if matches!(doubt, None | Some(Doubt::Suspect { .. }))
+        if matches!(doubt, None | Some(Doubt::Suspect { .. } | Doubt::ReserveShort { .. }))
             && self.doubts.final_price(of).is_none()
         {
             self.note_a_price();
@@ -142,6 +159,7 @@ impl Venue {
             self.doubts.reported.extend(self.reports.range(of).map(|range| (of, range)));
         }
         self.doubts.declare(of, doubt, self.now.stamp);
+        self.note_backed_lows();
     }
 
     /// Only a price that is old or halted needs this event, and the reporters must have said as much.
@@ -200,7 +218,7 @@ impl Venue {
         *recent = recent.at(minute);
         let confirmed =
             doubts.confirmed.get(&priced).is_some_and(|it| is_within(new, *it, SUSPECT_FACTOR));
-        let suspect = doubts.declared.get(&priced).filter(|(doubt, _)| *doubt != Doubt::Old);
+        let suspect = doubts.declared.get(&priced).filter(|(doubt, _)| may_hold_a_jump(*doubt));
         let held = suspect.is_some_and(|(_, since)| now.since(*since) >= HOLD);
         // Prices were accepted during a pause or a wait, with no event to say when.
         let unseen = self.block.resumed || has_waited_long;
@@ -264,7 +282,10 @@ impl Venue {
             let price = scene.price_mut(priced);
             *price = match (doubt, book.is_short_of(priced)) {
                 (Doubt::Suspect { reported }, true) => reported.max(*price),
-                (Doubt::Suspect { reported }, false) => reported.min(*price),
+                (Doubt::Suspect { reported }, false) => {
+                    self.backed_part(priced, reported.min(*price))
+                }
+                (Doubt::ReserveShort { .. }, _) => self.backed_part(priced, *price),
                 (_, true) => Price(price.0.saturating_mul(2)),
                 (_, false) => Price::ZERO,
             };

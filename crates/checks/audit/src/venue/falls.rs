@@ -156,8 +156,8 @@ impl Venue {
             true => ZERO,
             false => self.after_fall(book, asset, self.world.fetches(asset, units)),
         };
-        let least_fallen = |(asset, units)| match self.doubts.of(Priced::Asset { asset }) {
-            Some(Doubt::Suspect { reported }) if reported < self.world.scene.price(asset) => {
+        let least_fallen = |(asset, units)| match self.reported_fall(asset) {
+            Some(reported) => {
                 let (fetches, price) =
                     (self.world.fetches(asset, units), self.world.scene.price(asset));
                 fetches - fetches.share(wide(reported), wide(price))

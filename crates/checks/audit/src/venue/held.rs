@@ -172,14 +172,15 @@ impl Venue {
         units + Wide((units.share(each, ONE * ONE) < value).into())
     }
 
-    /// The price that the reporters surely say, if that is below the price in force.
+    /// The price that the reporters surely say, less what a short reserve lacks, if that is below the price in force.
     pub(super) fn reported_fall(&self, asset: AssetId) -> Option<Price> {
-        match self.doubts.of(Priced::Asset { asset })? {
-            Doubt::Suspect { reported } => {
-                (reported < self.world.scene.price(asset)).then_some(reported)
-            }
-            _ => None,
-        }
+        let (of, price) = (Priced::Asset { asset }, self.world.scene.price(asset));
+        let low = match self.doubts.of(of)? {
+            Doubt::Suspect { reported } => reported.min(price),
+            Doubt::ReserveShort { .. } => price,
+            Doubt::Old | Doubt::Halted => return None,
+        };
+        Some(self.backed_part(of, low)).filter(|it| *it < price)
     }
 
     /// The lowest that the reporters may have said during an asset's doubt, or else its price.

@@ -52,6 +52,7 @@ impl Venue {
                 self.world.scene.bounds = [Bound::default()].into_iter().chain(bounds).collect();
             }
             (Query::Overtime { ledger }, View::Overtime(it)) => self.set_overtime(ledger, it),
+            (_, View::ShortReserves(short)) => self.reserves.import(short),
             (_, View::Listings(listings)) => self.import_listings(listings),
             (_, View::Risk(risk)) => self.import_risk(&risk),
             (_, View::HeldSeizures(page)) => {
@@ -118,7 +119,7 @@ impl Venue {
     fn import_price(&mut self, priced: Priced, price: Price, doubt: Option<Doubt>) {
         *self.world.scene.price_mut(priced) = price;
         self.doubts.declare(priced, doubt, Stamp(0));
-        if doubt.is_some() {
+        if !matches!(doubt, None | Some(Doubt::ReserveShort { .. })) {
             self.doubts.operate(&Operation::ConfirmPrice { of: priced, price: UNKNOWN_PRICE });
         }
     }

@@ -40,6 +40,7 @@ mod proceeds;
 mod queue;
 mod repair;
 mod requests;
+mod reserves;
 mod seals;
 mod seizures;
 mod side_by_side;
@@ -157,6 +158,8 @@ pub struct Venue {
     unreported: Unreported,
     #[borsh(skip)]
     stated_overtimes: StatedOvertimes,
+    #[borsh(skip)]
+    reserves: reserves::Reserves,
     #[borsh(skip)]
     seals: Seals,
     #[borsh(skip)]
@@ -308,6 +311,7 @@ impl Venue {
             falls: Falls::default(),
             unreported: Unreported::default(),
             stated_overtimes: StatedOvertimes::default(),
+            reserves: Default::default(),
             seals: Seals::default(),
             proceeds: Proceeds::founded(),
             corrections: Corrections::default(),
@@ -329,6 +333,7 @@ impl Venue {
     ) -> (Vec<(LedgerId, Message)>, Vec<SeizureCause>) {
         self.note_overdue_reports(block.record.block.stamp);
         let passed = self.open(block, out);
+        self.follow_reserves(block);
         self.unseal();
         self.fees.advance(self.now.stamp);
         let all = &block.record.effects.events;
@@ -343,6 +348,7 @@ impl Venue {
         }
         self.accrue(out);
         self.drop_lost_proceeds();
+        self.check_reserves(out);
         self.watch_lapses(out);
         self.watch_held(out);
         self.note_oldest_price();

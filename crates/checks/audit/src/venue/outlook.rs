@@ -77,7 +77,7 @@ impl Venue {
                     continue;
                 }
                 credit += whole;
-                if self.is_in_doubt(Priced::Asset { asset }, lean) {
+                if self.gives_benefit(Priced::Asset { asset }, lean) {
                     credit_in_doubt += whole;
                 }
             }
@@ -102,6 +102,12 @@ impl Venue {
     /// A price whose reporters do not agree may be about to be declared in doubt.
     pub(super) fn is_in_doubt(&self, priced: Priced, lean: Lean) -> bool {
         self.doubts.of(priced).is_some()
+            || lean == Lean::Maybe && !self.reports.is_settled(priced, &self.world.terms)
+    }
+
+    /// A short reserve makes no unit worth more than its price.
+    fn gives_benefit(&self, priced: Priced, lean: Lean) -> bool {
+        !matches!(self.doubts.of(priced), None | Some(Doubt::ReserveShort { .. }))
             || lean == Lean::Maybe && !self.reports.is_settled(priced, &self.world.terms)
     }
 

@@ -55,12 +55,14 @@ impl Venue {
         *slot(&mut self.world.scene.overtimes, ledger.index()) = overtime;
     }
 
+    /// With the reserves, which version 6 also brought.
     pub fn overtimes(&self) -> impl BorshSerialize {
-        (&self.world.scene.overtimes, &self.stated_overtimes)
+        (&self.world.scene.overtimes, &self.stated_overtimes, &self.reserves)
     }
 
     pub fn read_overtimes(&mut self, bytes: &mut &[u8]) -> std::io::Result<()> {
-        (self.world.scene.overtimes, self.stated_overtimes) = BorshDeserialize::deserialize(bytes)?;
+        (self.world.scene.overtimes, self.stated_overtimes, self.reserves) =
+            BorshDeserialize::deserialize(bytes)?;
         Ok(())
     }
 }

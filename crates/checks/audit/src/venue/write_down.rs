@@ -127,7 +127,7 @@ impl Venue {
             let range = match self.doubts.of(Priced::Market { market: it.market }) {
                 Some(Doubt::Suspect { reported }) => (wide(reported) - mark).abs(),
                 Some(Doubt::Old) => mark + mark,
-                Some(Doubt::Halted) | None => ZERO,
+                Some(Doubt::Halted | Doubt::ReserveShort { .. }) | None => ZERO,
             };
             wide(it.size).max(ZERO) * range / ONE
         };

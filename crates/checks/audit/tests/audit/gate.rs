@@ -105,6 +105,32 @@ impl Gated {
         margin.cash
     }
 
+    fn free(&self, owner: Key) -> Amount {
+        let holdings = self.world.collateral[0].query(&Query::Holdings { owner });
+        let Ok(View::Holdings(Holdings { balances, .. })) = holdings else {
+            panic!("{holdings:?}")
+        };
+        balances.iter().map(|it| it.free).sum()
+    }
+
+    fn doubt(&self) -> Option<Doubt> {
+        let Ok(View::Listings(listings)) = self.world.venue.query(&Query::Listings) else {
+            panic!()
+        };
+        listings.assets[DOLLARS.index()].doubt
+    }
+
+    /// The signers say that the outside holds so many percent of what it does.
+    fn report_share(&mut self, percent: u64) {
+        let held = Amount(self.outside.held[&DOLLARS].0 * percent / 100);
+        let reserves = vec![GateReserve { asset: DOLLARS, held, payable: None }];
+        let report = Box::new(GateReport { reserves, ..self.gate().next_report() });
+        for signer in [0, 2].map(|seat| key("signer", FIRST, seat)) {
+            self.world.run(FIRST, &signer, Action::Attest { report: report.clone() }).unwrap();
+        }
+        self.world.pass(3);
+    }
+
     /// Requires clean audits and a true reserve, and returns how short that is.
     fn short(&mut self) -> Amount {
         self.world.read_all(&[trader("short").public()]);
@@ -245,15 +271,94 @@ fn if_the_seizure_behind_that_payout_is_lost_too_the_fund_gets_what_covers_the_r
     assert_eq!(gated.cash(trader("short").public()), Usd::whole(401));
     assert_eq!((gated.short(), gated.cash(Key::FUND) - fund), (Amount::whole(99), Usd::whole(99)));
 
-    gated.collect_from_long();
+    // Nothing is seized or drawn in a doubt, so the operator covers first and is repaid afterwards.
+    assert!(matches!(gated.doubt(), Some(Doubt::ReserveShort { .. })));
     let (asset, to) = (DOLLARS, trader("operator"));
+    gated.deposit(to.public(), 99);
+    gated.world.run(FIRST, &to, Action::Cover { asset, amount: Amount::whole(99) }).unwrap();
+    gated.world.pass(3);
+    gated.collect_from_long();
     gated
         .world
         .operate(VENUE, Operation::DrawFund { asset, value: Usd::whole(99), to: to.public() })
         .unwrap();
     gated.world.pass(3);
-    gated.world.run(FIRST, &to, Action::Cover { asset, amount: Amount::whole(99) }).unwrap();
-    assert_eq!(gated.short(), Amount::ZERO);
+    assert_eq!((gated.short(), gated.free(to.public())), (Amount::ZERO, Amount::whole(99)));
+}
+
+#[test]
+fn the_venue_hears_of_a_short_reserve_and_is_caught_if_it_does_not() {
+    let mut gated = Gated::new();
+    gated.report_share(50);
+    assert_eq!(gated.doubt(), Some(Doubt::ReserveShort { backed: Rate(500_000) }));
+    gated.report_share(100);
+    assert_eq!((gated.doubt(), gated.short()), (None, Amount::ZERO));
+    catches(
+        &gated.world,
+        Check::BadPrice,
+        "None, and not Some(ReserveShort { backed: 0.5 })",
+        |tape| {
+            let is_doubt = |it: &Event| {
+                matches!(it, Event::Doubt { doubt: Some(Doubt::ReserveShort { .. }), .. })
+            };
+            tape.record_with(VENUE, is_doubt).effects.events.retain(|it| !is_doubt(it));
+        },
+    );
+    catches(&gated.world, Check::WrongGate, "reserves {}, and not {AssetId(0): 0.5}", |tape| {
+        for sent in tape.of(FIRST).flat_map(|it| &mut it.effects.sent) {
+            if let Message::Reserve { backed, .. } = &mut sent.message {
+                *backed = Rate::ONE;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_statement_replaces_what_the_venue_knew_of_a_reserve() {
+    for restored in [FIRST, VENUE] {
+        for [before, after] in [[100, 50], [50, 100]] {
+            let mut gated = Gated::new();
+            gated.report_share(before);
+            let backup = gated.world.back_up(restored);
+            gated.report_share(after);
+            match restored {
+                FIRST => gated.recover_from(&backup),
+                _ => {
+                    gated.world.restore(&backup);
+                    [FIRST, SECOND].into_iter().for_each(|it| gated.world.repair(it, NO_LIMIT));
+                }
+            }
+            gated.world.pass(3);
+            let share = if restored == FIRST { before } else { after };
+            assert_eq!(gated.doubt().is_some(), share < 100, "{restored}: {before}, {after}");
+            gated.report_share(100);
+            assert_eq!((gated.doubt(), gated.short()), (None, Amount::ZERO));
+        }
+    }
+}
+
+#[test]
+fn a_parents_debt_takes_its_sub_accounts_free_units_and_then_what_the_pool_lacks_from_its_lien() {
+    let mut gated = Gated::new();
+    let parent = trader("parent");
+    let account = SubAccount::numbered(1).key(&parent.public());
+    gated.deposit(account, 301);
+    let lock = Action::Lock { asset: DOLLARS, amount: Amount::whole(200), life: Span::hours(2) };
+    let locked = gated.world.run(FIRST, &parent, lock.on_behalf_of(account));
+    let Ok(Done::Lien { lien }) = locked else { panic!("{locked:?}") };
+    gated.world.pass(3);
+    let backup = gated.world.back_up(FIRST);
+    let release = Action::Release { lien: lien.id, amount: None };
+    gated.world.run(VENUE, &parent, release.on_behalf_of(account)).unwrap();
+    gated.world.pass(3);
+    let home = Action::Transfer { asset: DOLLARS, to: parent.public(), amount: Amount::whole(301) };
+    gated.world.run(FIRST, &parent, home.on_behalf_of(account)).unwrap();
+    gated.redeem("parent", 300);
+    gated.recover_from(&backup);
+    assert_eq!(
+        (gated.short(), gated.free(account), gated.doubt()),
+        (Amount::ZERO, Amount::ZERO, None)
+    );
 }
 
 #[test]

@@ -340,7 +340,8 @@ impl Recorder {
         solo.now.number += 1;
         let BlockInfo { number, term, .. } = solo.now;
         let checked = CheckedBlock::check(block.clone(), solo.ledger.links());
-        let executed = solo.ledger.apply(number, term, &checked);
+        let executed =
+            solo.ledger.apply_at(Default::default(), (number, term), &checked, block.height);
         let record = Record { number, term, block, effects: executed.effects };
         if self.verbose && (solo.id() == VENUE || !record.effects.events.is_empty()) {
             print(solo.id(), &record);

@@ -25,6 +25,7 @@ pub(crate) struct Custody {
     asset: Asset,
     terms: GateTerms,
     outside: Mutex<Outside>,
+    has_thefts: bool,
 }
 
 impl Custody {
@@ -36,7 +37,9 @@ impl Custody {
         if is_vault {
             (terms.assets[0].fee, terms.fees_to) = (Amount(250_000), Some(asset.issuer));
         }
-        setup.has_gate.then(|| Arc::new(Self { asset, terms, outside: Mutex::default() }))
+        setup.has_gate.then(|| {
+            Arc::new(Self { asset, terms, outside: Mutex::default(), has_thefts: setup.has_thefts })
+        })
     }
 
     pub(super) fn backs(&self, asset: &Asset) -> bool {
@@ -67,28 +70,31 @@ impl Custody {
             || self.gate(user).await.is_some_and(|it| !it.progress.phase.is_recovering())
     }
 
-    /// Waits until all is paid, and requires that the outside holds just what is owed.
-    pub(super) async fn examine(&self, user: &User) {
+    /// The gate's books and what the outside holds, once the gate has caught up, and if asked once all `is_paid`.
+    async fn settled(&self, user: &User, is_paid: bool) -> Option<(GateBooks, Amount)> {
+        let gate = self.gate(user).await?;
+        let outside = self.outside.lock();
+        let is_still = gate.progress.cursor == outside.log.len() as u64
+            && gate.progress.phase == GatePhase::Open
+            && (!is_paid || gate.books[0].unpaid == Amount::ZERO);
+        is_still
+            .then(|| (gate.books[0], outside.held.get(&self.asset.id).copied().unwrap_or_default()))
+    }
+
+    /// Has a donor make up for a short reserve, since its asset backs little new risk until then.
+    pub(super) async fn cover(&self, user: &User) {
         let (asset, donor) = (self.asset.id, key("donor", self.asset.ledger, 0));
-        let settled = async |is_paid: bool| {
-            let gate = self.gate(user).await?;
-            let outside = self.outside.lock();
-            let is_still = gate.progress.cursor == outside.log.len() as u64
-                && gate.progress.phase == GatePhase::Open
-                && (!is_paid || gate.books[0].unpaid == Amount::ZERO);
-            is_still.then(|| (gate.books[0], outside.held[&asset]))
-        };
-        if let amount @ Amount(1..) = until(|| settled(false)).await.0.short() {
+        while let amount @ Amount(1..) = until(|| self.settled(user, false)).await.0.short() {
             user.stage.logbook.count("short reserves");
             self.deposit(user, donor.public(), amount.max(Amount::whole(1))).await;
-            until(|| async {
-                let amount = self.gate(user).await?.books[0].short();
-                user.act(self.asset.ledger, &donor, Action::Cover { asset, amount }).await;
-                (amount == Amount::ZERO).then_some(())
-            })
-            .await;
+            user.act(self.asset.ledger, &donor, Action::Cover { asset, amount }).await;
         }
-        let (books, held) = until(|| settled(true)).await;
+    }
+
+    /// Waits until all is paid, and requires that the outside holds just what is owed.
+    pub(super) async fn examine(&self, user: &User) {
+        self.cover(user).await;
+        let (books, held) = until(|| self.settled(user, true)).await;
         if (books.owed, books.reserve) != (held, held) {
             user.stage.logbook.fail(format_args!("the outside holds {held}, against {books:?}"));
         }
@@ -104,7 +110,8 @@ pub(crate) async fn custody(host: Host, stage: Stage) {
         signers,
         operate(host, first, custody),
         redeem(first, custody),
-        pay(first, custody)
+        pay(first, custody),
+        steal(first, custody)
     );
 }
 
@@ -192,5 +199,32 @@ async fn pay(user: &User, custody: &Custody) {
         dawdle(&user.random, 200).await;
         let (choice, succeeds) = (user.random.range(0..4) as usize, !user.random.one_in(8));
         custody.outside.lock().use_slot(choice, succeeds);
+    }
+}
+
+/// Whoever holds the outside's keys pays itself, and now and then a donor covers that.
+async fn steal(user: &User, custody: &Custody) {
+    let (random, asset) = (&user.random, custody.asset.id);
+    for id in (1..).map(|it| u64::MAX - it).take_while(|_| custody.has_thefts) {
+        dawdle(random, 4_000).await;
+        if !user.stage.is_open() {
+            return;
+        }
+        {
+            let mut outside = custody.outside.lock();
+            let held = outside.held.get(&asset).map_or(0, |it| it.0);
+            let amount = Amount(held / random.pick(&[2, 10, 100_000]));
+            let (owner, to) = (key("thief", custody.asset.ledger, 0).public(), "a thief".into());
+            let redemption = Redemption { id, owner, asset, amount, to };
+            let (slot, purpose) = (outside.next_slot, SlotPurpose::Pay { redemption });
+            if held > 0 {
+                outside.approve(&GateSlot { slot, purpose, endorsements: vec![] });
+                outside.use_slot(0, true);
+            }
+        }
+        dawdle(random, 4_000).await;
+        if user.stage.is_open() && random.one_in(2) {
+            custody.cover(user).await;
+        }
     }
 }

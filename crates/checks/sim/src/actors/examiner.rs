@@ -29,6 +29,11 @@ pub(crate) async fn examiner(host: Host, stage: Stage, has_crash: bool) {
         until(|| has_true_price(&user)).await;
     }
 
+    if let Some(custody) = &stage.custody {
+        logbook.awaiting("the gate to catch up with the outside, and its reserve to be covered");
+        custody.cover(&user).await;
+    }
+
     logbook.awaiting("a new trader's lock, order and release on every collateral ledger");
     join_all(stage.deployment.assets.iter().map(|asset| lock_trade_and_leave(&user, asset))).await;
 

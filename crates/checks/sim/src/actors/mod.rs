@@ -35,7 +35,7 @@ pub(crate) use examiner::examiner;
 pub(crate) use impostor::impostor;
 pub(crate) use laddering::laddering_trader;
 pub(crate) use latecomer::latecomer;
-pub(crate) use office::office;
+pub(crate) use office::{ask_to_hand_over, office};
 pub(crate) use readers::readers;
 pub(crate) use repairers::repairers;
 pub(crate) use reporters::reporters;

@@ -39,6 +39,13 @@ async fn operate(user: &User) {
     }
 }
 
+pub(crate) async fn ask_to_hand_over(host: Host, stage: Stage, (ledger, to): Seat) {
+    let deployment = stage.logbook.updated(&stage.deployment);
+    let user = User::new(host, Stage { deployment, ..stage });
+    _ = tokio::time::timeout(REPLACEMENT_PATIENCE, send(user, ledger, Operation::HandOver { to }))
+        .await;
+}
+
 async fn replace_replicas(host: &Host, user: &User) {
     while user.stage.is_open() {
         for seat in std::mem::take(&mut *user.stage.seats_to_replace.lock()) {

@@ -1,7 +1,10 @@
 //! What the outside owes for one asset, and whether it holds that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{Amount, AssetId, GateBooks};
+use wire::{Amount, AssetId, GateBooks, MICRO, Rate};
+
+/// A hundredth of a percent. Every deposit moves the exact share, and would cost the venue a look at its accounts.
+const BACKED_STEP: Rate = Rate(100);
 
 /// Signers can report any number of the largest deposits, so the sums that they raise are wide.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -41,6 +44,13 @@ impl Books {
 
     pub fn short(&self) -> Amount {
         clamp(-self.surplus)
+    }
+
+    /// The share of what is owed that the reserve holds, rounded down to [`BACKED_STEP`].
+    pub fn backed(&self, supply: Amount) -> Rate {
+        let owed = self.owed(supply).max(1);
+        let share = (owed + self.surplus).clamp(0, owed) * MICRO / owed;
+        Rate((share - share % BACKED_STEP.wide()) as _)
     }
 
     pub fn view(&self, asset: AssetId, supply: Amount) -> GateBooks {

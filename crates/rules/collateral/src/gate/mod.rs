@@ -3,13 +3,15 @@
 //!
 //! A report must follow the cursor, so each deposit is credited once. A redemption has one slot at a
 //! time, and the outside uses each slot once, so it is paid once. `recovery.rs` keeps both true across
-//! a restore. A block that does not concern the gate costs it two comparisons.
+//! a restore. A block that does not concern the gate costs it a few comparisons.
 
 mod books;
+mod debts;
 mod deposits;
 mod recovery;
 mod redemptions;
 mod reports;
+mod reserves;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -43,6 +45,7 @@ pub(crate) struct Gate {
     parked: BTreeMap<(AssetId, u64), ParkedDeposit>,
     /// There are none while the ledger is open.
     debts: BTreeMap<(Key, AssetId), Amount>,
+    told: reserves::Told,
     /// Whether this block has changed it, so that more slots may be due.
     #[borsh(skip)]
     has_changed: bool,
@@ -60,7 +63,7 @@ impl Gate {
             next_slot: terms.first_slot,
             deposits: 0,
         };
-        let (votes, books, slots, calls, queued, parked, debts) = Default::default();
+        let (votes, books, slots, calls, queued, parked, debts, told) = Default::default();
         let (terms, last_redemption, has_changed) = (terms.clone(), restore, false);
         Self {
             terms,
@@ -73,6 +76,7 @@ impl Gate {
             last_redemption,
             parked,
             debts,
+            told,
             has_changed,
         }
     }

@@ -3,8 +3,10 @@
 mod attestations;
 mod backlogs;
 mod bound;
+mod conflicts;
 mod cuts;
 mod formats;
+mod heights;
 mod keys;
 mod proofs;
 mod proposals;

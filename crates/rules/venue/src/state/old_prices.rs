@@ -73,6 +73,7 @@ impl OldPrices {
                     let known = self.since.get(&of).filter(|it| has_time && !it.was_suspect)?;
                     Some((of, TurnedOld { has_returned: true, ..*known }))
                 }
+                Doubt::ReserveShort { .. } => None,
                 Doubt::Halted => Some((of, *self.since.get(&of).filter(|_| it.is_behind())?)),
             });
         self.since = away.collect();

@@ -28,6 +28,9 @@ pub(crate) struct Pricing {
     reports: Vec<Report>,
     /// Whether a report has arrived since the median was taken.
     unread: bool,
+    /// The share that is backed, if it is an asset whose [reserve](crate::reserves) is short.
+    #[borsh(skip)]
+    pub backed: Option<Rate>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -54,6 +57,7 @@ impl Pricing {
             heard: None,
             reports: vec![],
             unread: false,
+            backed: None,
         }
     }
 
@@ -75,6 +79,17 @@ impl Pricing {
         self.doubt.is_some()
     }
 
+    /// Whether the price itself is in doubt, and not only what backs the asset.
+    pub fn is_unsure(&self) -> bool {
+        !matches!(self.doubt, None | Some(Doubt::ReserveShort { .. }))
+    }
+
+    /// The part of `price` that is backed. Only zero gives zero.
+    fn backed_part(&self, price: Price) -> Price {
+        let part = |backed: Rate| Price((price.wide() * backed.wide() / MICRO) as u64);
+        self.backed.map_or(price, |it| part(it).max(price.min(Price(1))))
+    }
+
     #[inline]
     pub fn is_missing(&self) -> bool {
         matches!(self.doubt, Some(Doubt::Old | Doubt::Halted))
@@ -94,7 +109,8 @@ impl Pricing {
     pub fn low(&self) -> Price {
         match self.doubt {
             None => self.price,
-            Some(Doubt::Suspect { reported }) => self.price.min(reported),
+            Some(Doubt::Suspect { reported }) => self.backed_part(self.price.min(reported)),
+            Some(Doubt::ReserveShort { .. }) => self.backed_part(self.price),
             Some(Doubt::Old | Doubt::Halted) => Price::ZERO,
         }
     }
@@ -110,9 +126,9 @@ impl Pricing {
         self.doubt.and(self.guard.suspect()).unwrap_or(self.price)
     }
 
-    /// The price, or what the reporters say if that is lower.
+    /// The price, or what the reporters say if that is lower, less what a short reserve lacks.
     pub fn reported_low(&self) -> Price {
-        self.price.min(self.reported())
+        self.backed_part(self.price.min(self.reported()))
     }
 
     /// The price in force, or a lower one that was accepted during a pause.
@@ -146,7 +162,7 @@ impl Pricing {
             let mut prices = Vec::from_iter(self.recent_reports(now, terms));
             prices.sort_unstable();
             let (nth, accepted) = (terms.reporters.len() / 2, self.guard.accepted);
-            low = low.min(accepted).min(*prices.get(nth).unwrap_or(&low));
+            low = low.min(self.backed_part(accepted.min(*prices.get(nth).unwrap_or(&accepted))));
             high = high.max(accepted).max(*prices.iter().nth_back(nth).unwrap_or(&high));
         }
         [low, high]
@@ -263,14 +279,15 @@ impl Pricing {
     ) -> bool {
         // Reports vouch for the accepted price. A short pause may trail that, but ends no doubt.
         let is_left_behind =
-            self.is_behind() && (pause.is_none_or(|it| it == Pause::Restored) || self.in_doubt());
+            self.is_behind() && (pause.is_none_or(|it| it == Pause::Restored) || self.is_unsure());
         let is_old =
             self.price == Price::ZERO || !self.was_heard_within(age_max, now) || is_left_behind;
         let doubt = match status {
             MarketStatus::Delisted if self.price == self.guard.accepted => None,
             MarketStatus::Delisted | MarketStatus::Halted => Some(Doubt::Halted),
             _ if is_old => Some(Doubt::Old),
-            _ => self.guard.suspect().map(|reported| Doubt::Suspect { reported }),
+            _ if let Some(reported) = self.guard.suspect() => Some(Doubt::Suspect { reported }),
+            _ => self.backed.map(|backed| Doubt::ReserveShort { backed }),
         };
         let changed = std::mem::replace(&mut self.doubt, doubt) != doubt;
         if self.is_missing() {

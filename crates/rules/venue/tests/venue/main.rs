@@ -47,6 +47,7 @@ mod prices;
 mod protected_positions;
 mod releases;
 mod reports;
+mod reserves;
 mod rounds;
 mod sealing;
 mod shadow;

@@ -445,8 +445,12 @@ impl Rebuilt {
         for (&asset, held) in self.before_fall.iter().filter(|it| fallen.contains_key(it.0)) {
             let added = (claimed(account, asset, Stage::Expiring) - held).max(0);
             let haircut = listings.assets[asset.index()].asset.haircut;
-            credit -= discounted(added * price_of(listings, asset), haircut)
-                - discounted(added * fallen[&asset].wide().min(price_of(listings, asset)), haircut);
+            let price = price_of(listings, asset);
+            let lower = match listings.assets[asset.index()].doubt {
+                Some(Doubt::ReserveShort { backed }) => price * backed.wide() / MICRO,
+                _ => fallen[&asset].wide().min(price),
+            };
+            credit -= discounted(added * price, haircut) - discounted(added * lower, haircut);
         }
         let margin = account.margin;
         assert_eq!(

@@ -52,7 +52,8 @@ pub(super) fn venue(old: &Venue) -> Fields {
         old.reporting,
         old.sweep,
         old.allowance,
-        // No ledger has announced its overtime yet.
+        // No ledger has announced its overtime yet, nor a short reserve.
+        NO_ROWS,
         NO_ROWS,
         old.shared.keeps_lapsed_on,
         old.treasury.shortfalls,

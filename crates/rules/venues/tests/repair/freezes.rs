@@ -27,7 +27,8 @@ fn a_forged_lock_freezes_both_ends_backs_no_risk_and_is_gone_after_the_repair() 
     let mut thief = world.clone();
     let lien = forge_a_lock(&mut world, &mut thief);
     world.relay();
-    assert_eq!(world.freezes(), [Some(Peer), Some(Contradiction)]);
+    // The true ledger's checkpoint conflicts with the thief's, so the venue need not be told.
+    assert_eq!(world.freezes(), [Some(Contradiction); 2]);
 
     // The thief goes on echoing the venue's checkpoints.
     thief.home.wait(Span::seconds(1));

@@ -1,10 +1,10 @@
 //! What the other parts of a replica tell of its health.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::Vitals;
+use crate::{Screen, Vitals};
 
 type ReadVitals = Box<dyn Fn() -> Vitals + Send + Sync>;
 
@@ -12,6 +12,7 @@ type ReadVitals = Box<dyn Fn() -> Vitals + Send + Sync>;
 pub(crate) struct Signs {
     /// See [`Consensus::watch_over`](crate::Consensus::watch_over).
     caller: OnceLock<(Duration, ReadVitals)>,
+    pub screen: OnceLock<Arc<dyn Screen>>,
     appends: AtomicUsize,
     floor_waits: AtomicUsize,
 }

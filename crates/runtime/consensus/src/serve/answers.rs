@@ -18,7 +18,7 @@ use crate::raft::Raft;
 use crate::recovery::{lineage, rejoin, rollback};
 use crate::service::{Caller, Service};
 use crate::snapshots::shortcut;
-use crate::{Note, Position, Seat, Status};
+use crate::{Note, Position, Screened, Seat, Status};
 
 impl Service {
     pub fn note(&self, from: Seat, bytes: Bytes) {
@@ -64,6 +64,9 @@ impl Service {
             (Request::Trial { bytes, within_micros }, _) => {
                 let within = Duration::from_micros(within_micros.into());
                 pass_trial(&self.node, bytes, within).await.then_some(Response::Done)
+            }
+            (Request::Opinion, _) => {
+                self.node.signs.screen.get().and_then(|it| it.opinion()).map(Response::Piece)
             }
             (Request::Probe(bytes), _) => Some(Response::Piece(bytes)),
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
@@ -122,18 +125,32 @@ impl Service {
     async fn append(&self, raft: &Raft, caller: Caller, append: Append) -> Option<Response> {
         let (node, term) = (&self.node, append.leader.term);
         let Status { term: own_term, leader, .. } = *node.role.status();
-        if term >= own_term {
+        let screened = self.screen(caller.seat, &append);
+        if screened == Screened::Refused {
+            node.note(Event::HungUp(caller.seat));
+        } else if term >= own_term {
             node.note(Event::Append(caller.seat));
             if leader.is_none() {
                 node.role.heard(term, caller.seat);
             }
         }
+        (screened == Screened::Passed).then_some(())?;
         let _unanswered = node.signs.appending();
         let result = raft.append_entries(append.try_into().ok()?).await.ok()?;
         if result.is_ok() {
             node.caution.in_step();
         }
         Some(Response::Appended(result.into()))
+    }
+
+    /// Raft must answer a leader whose term is over, and stores nothing of its.
+    fn screen(&self, from: Seat, Append { leader, records, .. }: &Append) -> Screened {
+        let is_current = leader.term >= self.node.role.status().term;
+        let Some(screen) = self.node.signs.screen.get().filter(|_| is_current) else {
+            return Screened::Passed;
+        };
+        let blocks = records.iter().filter(|it| it.is_block());
+        screen.judge(leader.term, from, &mut blocks.map(|it| (it.position, &it.payload[1..])))
     }
 
     fn is_loyal(&self) -> bool {

@@ -14,6 +14,8 @@ pub struct Pacing {
     pub clock: LedgerClock,
     height: Height,
     raise: Raise,
+    /// The stamp of this term's last raise. Execution ignores one that is stamped within a `pace` of it.
+    raised: Option<Stamp>,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +34,7 @@ enum Raise {
 impl Pacing {
     /// Continues from the `height` of earlier terms.
     pub fn new(pace: Span, height: Height, clock: LedgerClock) -> Self {
-        Self { pace: pace.0, clock, height, raise: Raise::AfterFirstCommit }
+        Self { pace: pace.0, clock, height, raise: Raise::AfterFirstCommit, raised: None }
     }
 
     /// When the height may next rise, if that is known yet.
@@ -45,11 +47,13 @@ impl Pacing {
 
     /// The stamp and height of a block that is proposed `now`.
     pub fn next(&mut self, now: u64) -> (Stamp, Height) {
-        if self.raise_due().is_some_and(|due| now >= due) {
+        let stamp = self.stamp(now);
+        let is_paced = self.raised.is_none_or(|last| stamp.since(last).0 >= self.pace);
+        if is_paced && self.raise_due().is_some_and(|due| now >= due) {
             self.height = self.height.plus(1);
-            self.raise = Raise::Proposed { at: now };
+            (self.raise, self.raised) = (Raise::Proposed { at: now }, Some(stamp));
         }
-        (self.stamp(now), self.height)
+        (stamp, self.height)
     }
 
     pub fn stamp(&self, now: u64) -> Stamp {

@@ -61,6 +61,7 @@ pub struct Metrics {
     pub attestations_missed: Counter,
     pub revoked: Counter,
     pub forged_commands: Counter,
+    pub leaders_refused: Counter,
     pub connections_cut: Counter,
     /// Only an observer shows these.
     pub records: Records,
@@ -153,6 +154,11 @@ impl Metrics {
                 add,
                 "forged_commands",
                 "Committed commands with a bad signature, which only a lying leader logs",
+            ),
+            leaders_refused: metric(
+                add,
+                "leaders_refused",
+                "Terms in which three replicas found the leader's clock wrong",
             ),
             connections_cut: metric(
                 add,

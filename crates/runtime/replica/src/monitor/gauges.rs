@@ -190,11 +190,15 @@ fn read_prices(registry: &mut Registry, listings: &Listings, links: &[LinkView])
     let stale: Labelled = metric(registry, "price_stale", "1 while the price is too old");
     let suspect: Labelled =
         metric(registry, "price_suspect", "1 while a jump in the price is held back");
-    let doubted: Reading =
-        metric(registry, "prices_in_doubt", "Prices that are too old or suspect");
+    let doubted: Reading = metric(
+        registry,
+        "prices_in_doubt",
+        "Prices that are too old or suspect, and assets whose reserves are short",
+    );
     for (name, doubt) in markets.chain(assets) {
         let is_stale = doubt == Some(Doubt::Old);
-        for (family, holds) in [(&stale, is_stale), (&suspect, doubt.is_some() && !is_stale)] {
+        let is_suspect = matches!(doubt, Some(Doubt::Suspect { .. }));
+        for (family, holds) in [(&stale, is_stale), (&suspect, is_suspect)] {
             // A market and an asset may share a name.
             let gauge = family.get_or_create(&[("name", name.clone())]);
             gauge.set(gauge.get().max(holds.into()));

@@ -114,6 +114,10 @@ impl Notary {
         if self.node.require_sound().is_err() || head.block.term < self.node.status.borrow().term {
             return;
         }
+        let has_led = self.node.status.borrow().leading == Some(head.block.term);
+        if !has_led && !self.node.stamps.may_sign(head.position, head.block.stamp) {
+            return;
+        }
         let (mut signings, mut for_all) = (vec![], false);
         for unsigned in &block.checkpoints {
             let (checkpoint, name) = (&unsigned.checkpoint, name_of(&unsigned.checkpoint));

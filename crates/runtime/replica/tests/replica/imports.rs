@@ -20,7 +20,8 @@ const SHARED: &[&str] = &[
 /// Each other module, and all else that it may import. It must come after those.
 const STAGES: &[(&str, &[&str])] = &[
     ("execute", &[]),
-    ("node", &["execute"]),
+    ("stamps", &["execute"]),
+    ("node", &["execute", "stamps"]),
     ("peers", &["node"]),
     ("records", &["execute", "peers"]),
     ("attest", &["node", "peers"]),

@@ -55,7 +55,7 @@ pub struct Liar {
     pub seat: usize,
     pub honest: [usize; 4],
     /// Where the last honest leader left off.
-    last: BlockInfo,
+    pub last: BlockInfo,
 }
 
 pub struct NoState;
@@ -95,6 +95,21 @@ impl Liar {
         pass(50).await;
         let mut heard = std::iter::from_fn(|| self.notes.try_recv().ok());
         heard.find(|it| it.bytes[0] == kind).expect("an answer").bytes.to_vec()
+    }
+
+    /// Proposes an empty block for each stamp and height, all at once.
+    pub async fn log_times(&self, times: impl IntoIterator<Item = (Stamp, Height)>) {
+        let term = self.consensus.status().borrow().leading.unwrap();
+        for (stamp, height) in times {
+            let block = Block { stamp, height, ..Block::default() };
+            self.consensus.propose(term, encode(&block).into()).unwrap();
+        }
+        pass(500).await;
+    }
+
+    /// How many signatures on checkpoints it has been sent since the last call.
+    pub fn count_signatures(&mut self) -> usize {
+        std::iter::from_fn(|| self.notes.try_recv().ok()).filter(|it| it.bytes[0] == 0).count()
     }
 
     async fn log(&self, commands: &[Signed]) {

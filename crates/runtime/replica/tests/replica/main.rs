@@ -25,6 +25,7 @@ mod sessions;
 mod sick;
 mod slow;
 mod snapshots;
+mod stamps;
 mod strangers;
 mod summaries;
 

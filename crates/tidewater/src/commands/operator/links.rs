@@ -27,7 +27,7 @@ struct Link {
 /// Show why a link is frozen, and how much cash its repair would move
 #[derive(clap::Args)]
 #[command(after_help = "\
-With --json it prints any signed checkpoint that froze it, which anyone can check against the peer's keys.
+With --json it prints any signed checkpoints that froze it, which anyone can check against the peer's keys.
 
 Example:
   tidewater operator evidence saltmarsh")]
@@ -77,10 +77,12 @@ impl Evidence {
         let (mut lines, mut frozen) = (vec![], vec![]);
         for (end, peer) in [(venue, home), (home, venue)] {
             let (by, peer_keys) = (end.ledger.name(), end.link.peer_keys);
-            lines.push(describe(end, peer));
+            let conflict = end.conflict().await?;
+            lines.push(describe(end, peer, conflict.as_ref()));
+            let conflicts_with = conflict.map(|it| it.accepted);
             frozen.extend(end.link.frozen.iter().map(|freeze| {
                 let (cause, certificate) = (freeze.cause, &freeze.evidence);
-                json!({ "by": by, "cause": cause, "certificate": certificate, "peer_keys": peer_keys })
+                json!({ "by": by, "cause": cause, "certificate": certificate, "conflicts_with": conflicts_with, "peer_keys": peer_keys })
             }));
         }
         let (at_stake, line) = match repair::cash_at_stake(&ends).await {
@@ -98,7 +100,7 @@ impl Evidence {
     }
 }
 
-fn describe(end: &End, peer: &End) -> String {
+fn describe(end: &End, peer: &End, conflict: Option<&wire::Conflict>) -> String {
     let (name, peer_name) = (end.ledger.name(), peer.ledger.name());
     let Some(freeze) = &end.link.frozen else {
         // A restore can take the peer back to before a repair that ended long ago.
@@ -119,6 +121,7 @@ fn describe(end: &End, peer: &End) -> String {
         };
     };
     let why = match (freeze.cause, &freeze.evidence) {
+        (FreezeCause::Contradiction, _) if let Some(it) = conflict => two_histories(it, peer_name),
         (FreezeCause::Contradiction, Some(evidence)) => contradiction(evidence, name, peer_name),
         (FreezeCause::Contradiction, None) => format!("{peer_name} contradicted it"),
         (FreezeCause::Peer, _) => format!("{peer_name} froze it first"),
@@ -131,6 +134,17 @@ fn describe(end: &End, peer: &End) -> String {
         }
     };
     format!("{name} froze the link, because {why}.")
+}
+
+fn two_histories(wire::Conflict { accepted, refused }: &wire::Conflict, peer: &str) -> String {
+    let has_signed = |it: &_| refused.attestations.iter().any(|other| other.replica == *it);
+    let both = accepted.attestations.iter().map(|it| it.replica).filter(has_signed);
+    format!(
+        "{peer} signed two histories, at blocks {} and {}. These replicas signed both: {}",
+        accepted.checkpoint.block,
+        refused.checkpoint.block,
+        Vec::from_iter(both.map(|it| it.to_string())).join(", ")
+    )
 }
 
 fn contradiction(evidence: &Certificate, name: &str, peer: &str) -> String {

@@ -143,6 +143,9 @@ fn price_cells(it: &PriceMove) -> [String; 3] {
         None => String::new(),
         Some(Doubt::Old) => " (stale)".to_owned(),
         Some(Doubt::Halted) => " (halted)".to_owned(),
+        Some(Doubt::ReserveShort { backed }) => {
+            format!(" (its reserve holds {backed} of each unit)")
+        }
         Some(Doubt::Suspect { reported }) => {
             format!(" ({reported} is held until operators confirm it)")
         }

@@ -90,9 +90,9 @@ async fn a_payout_that_was_redeemed_in_lost_blocks_is_not_paid_again() {
     enact(&rig, SALTMARSH, manual("Recover a gate").next(), &[]).await;
     run_bridge(&rig, &signer, &mut outside).await;
     let backlog = shell.text("gate backlog --ledger saltmarsh").await;
-    assert!(backlog.ends_with(&format!("{}  50 SALT", winner.key())), "{backlog}");
+    assert!(backlog.ends_with(&format!("{}  875 SALT", winner.key())), "{backlog}");
 
-    // The statement moves no cash, since the debt is just the payout that the venue remembers.
+    // The statement moves no cash, since the lien pays all but the payout that the venue remembers.
     Repairing::begin(&rig, 0).await.end(&rig).await;
     assert!(rig.link().await.frozen.is_none());
     let account = rig.client.venue().account(winner.key()).await.unwrap().value;

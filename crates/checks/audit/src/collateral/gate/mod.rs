@@ -5,6 +5,7 @@
 
 mod deposits;
 mod payments;
+mod reserves;
 mod restores;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ pub struct Gate {
     /// What is left of each parked deposit, and its reference.
     parked: BTreeMap<(AssetId, u64), (Wide, String)>,
     debts: BTreeMap<(Key, AssetId), Wide>,
+    /// The short reserves, as the venue was last told.
+    told: BTreeMap<AssetId, Rate>,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -56,9 +59,20 @@ impl Totals {
 
 impl Gate {
     fn new(terms: GateTerms, progress: GateProgress) -> Self {
-        let (votes, totals, unpaid, slots, parked, debts) = Default::default();
+        let (votes, totals, unpaid, slots, parked, debts, told) = Default::default();
         let newest_redemption = progress.restore.0;
-        Self { terms, progress, votes, totals, unpaid, slots, newest_redemption, parked, debts }
+        Self {
+            terms,
+            progress,
+            votes,
+            totals,
+            unpaid,
+            slots,
+            newest_redemption,
+            parked,
+            debts,
+            told,
+        }
     }
 
     pub(super) fn import(view: GateView) -> Self {
@@ -78,6 +92,11 @@ impl Gate {
             }
         }
         gate
+    }
+
+    /// An exported state does not say what the venue was told, so that is taken to be true.
+    pub(super) fn import_told(&mut self, short_reserves: BTreeMap<AssetId, Rate>) {
+        self.told = short_reserves;
     }
 
     pub(super) fn import_backlog(&mut self, GateBacklog { queued, parked, debts }: &GateBacklog) {

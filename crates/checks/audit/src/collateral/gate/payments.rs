@@ -145,7 +145,7 @@ impl Collateral {
             self.collect_debt(gate, owner, asset, out);
         }
         if gate.debts.len() > GATE_DEBTS_MAX {
-            self.pass_debt(gate, owner, asset, out);
+            self.settle_debts(gate, out);
         }
     }
 }

@@ -1,13 +1,16 @@
 //! After a restore, no link is repaired until every slot that lost blocks could have issued is spent.
-//! What those paid is burned from its owners, and the rest counts as paid to them in the statement.
+//! What those paid is burned from its owners and their relatives, and the rest counts as paid to them in the statement.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use wire::*;
 
 use super::{Gate, entry, units};
 use crate::collateral::{Collateral, plus};
+use crate::family::{are_relatives, isolated_in};
 use crate::money::Executed;
 use crate::report::{Findings, require};
-use crate::wide::{ZERO, wide};
+use crate::wide::{Wide, ZERO, wide};
 
 impl Gate {
     pub(super) fn follow_recovery(&mut self, at_end: bool) {
@@ -54,15 +57,13 @@ impl Collateral {
                     WrongRepair,
                     "the ledger was repaired or reopened while its gate was {phase:?}"
                 );
-                for (owner, asset) in Vec::from_iter(gate.debts.keys().copied()) {
-                    ledger.pass_debt(gate, owner, asset, out);
-                }
+                ledger.settle_debts(gate, out);
                 gate.progress.phase = if reopens { GatePhase::Open } else { phase };
             });
         }
     }
 
-    /// Takes from the owner's liens, oldest first, what its free units leave of its debt.
+    /// Until the repair, a debt takes only its owner's free units.
     pub(super) fn collect_debt(
         &mut self,
         gate: &mut Gate,
@@ -71,36 +72,94 @@ impl Collateral {
         out: &mut Findings,
     ) {
         let Some(debt) = gate.debts.remove(&(owner, asset)) else { return };
-        if self.free_of(owner, asset) < debt {
-            let owned = self.liens.values().filter(|it| (it.owner, it.asset) == (owner, asset));
-            let mut owned = Vec::from_iter(owned.copied());
-            owned.sort_unstable_by_key(|it| it.id);
-            for lien in owned {
-                let taken = units(debt - self.free_of(owner, asset)).min(lien.remaining);
-                if taken > Amount::ZERO {
-                    let (remaining, dropped) = (lien.remaining - taken, plus(lien.dropped, taken));
-                    self.store(Lien { remaining, dropped, ..lien });
-                    self.add_free(owner, asset, wide(taken), out);
-                }
+        let left = debt - self.burn_for(gate, (owner, asset), owner, debt, out);
+        gate.debts.extend((left > ZERO).then_some(((owner, asset), left)));
+    }
+
+    /// Each debt takes its family's free units, and then its owner's liens. Its relatives' liens pay
+    /// only what the pool could not.
+    pub(super) fn settle_debts(&mut self, gate: &mut Gate, out: &mut Findings) {
+        for (owner, asset) in Vec::from_iter(gate.debts.keys().copied()) {
+            self.collect_debt(gate, owner, asset, out);
+        }
+        if gate.debts.is_empty() {
+            return;
+        }
+        let mut liens = BTreeMap::<_, BTreeSet<LienId>>::new();
+        liens.extend(self.free.keys().map(|holding| (*holding, BTreeSet::new())));
+        for lien in self.liens.values() {
+            liens.entry((lien.owner, lien.asset)).or_default().insert(lien.id);
+        }
+        for (debtor @ (owner, asset), mut debt) in std::mem::take(&mut gate.debts) {
+            let mut first = owner;
+            first.0[20..].fill(0);
+            let family = liens.range((first, AssetId(0))..).map(|(holding, _)| *holding);
+            let family = family.take_while(|(it, _)| it.0[..20] == owner.0[..20]);
+            let relatives = family.filter(|it| it.1 == asset && are_relatives(owner, it.0));
+            let mut relatives = Vec::from_iter(relatives.map(|(it, _)| it));
+            relatives.sort_by_key(|it| isolated_in(*it).is_some());
+            for &relative in &relatives {
+                debt -= self.burn_for(gate, debtor, relative, debt, out);
             }
-        }
-        let burned = debt.min(self.free_of(owner, asset));
-        if burned > ZERO {
-            self.post(gate, entry(GateEntryKind::DebtBurned, owner, asset, units(burned)), out);
-        }
-        if burned < debt {
-            gate.debts.insert((owner, asset), debt - burned);
+            let pool = self.assets.get(&asset).map_or(ZERO, |it| it.pool);
+            let payers = [(owner, ZERO)].into_iter().chain(relatives.iter().map(|it| (*it, pool)));
+            for (payer, spared) in payers {
+                let owned = liens.get(&(payer, asset)).into_iter().flatten();
+                let freed = self.free_from(owned, debt - spared, out);
+                debt -= self.burn_for(gate, debtor, payer, freed, out);
+            }
+            if debt > ZERO {
+                self.pass_debt(gate, debtor, debt, out);
+            }
         }
     }
 
-    pub(super) fn pass_debt(
+    /// Frees up to `most` from the liens in turn, and returns how much.
+    fn free_from<'a>(
+        &mut self,
+        liens: impl Iterator<Item = &'a LienId>,
+        most: Wide,
+        out: &mut Findings,
+    ) -> Wide {
+        let mut freed = ZERO;
+        for id in liens {
+            let Some(&lien) = self.liens.get(id) else { continue };
+            let taken = units(most - freed).min(lien.remaining);
+            if taken > Amount::ZERO {
+                let (remaining, dropped) = (lien.remaining - taken, plus(lien.dropped, taken));
+                self.store(Lien { remaining, dropped, ..lien });
+                self.add_free(lien.owner, lien.asset, wide(taken), out);
+                freed += wide(taken);
+            }
+        }
+        freed
+    }
+
+    /// Burns up to `most` of `payer`'s free units for `owner`'s debt, and returns how many.
+    fn burn_for(
         &mut self,
         gate: &mut Gate,
-        owner: Key,
-        asset: AssetId,
+        (owner, asset): (Key, AssetId),
+        payer: Key,
+        most: Wide,
+        out: &mut Findings,
+    ) -> Wide {
+        let burned = most.min(self.free_of(payer, asset));
+        if burned > ZERO {
+            let reference = Some(owner).filter(|it| *it != payer).map(|it| it.to_string());
+            let blank = entry(GateEntryKind::DebtBurned, payer, asset, units(burned));
+            self.post(gate, GateEntry { reference: reference.unwrap_or_default(), ..blank }, out);
+        }
+        burned
+    }
+
+    fn pass_debt(
+        &mut self,
+        gate: &mut Gate,
+        (owner, asset): (Key, AssetId),
+        debt: Wide,
         out: &mut Findings,
     ) {
-        let Some(debt) = gate.debts.remove(&(owner, asset)) else { return };
         let burned = self.assets.get(&asset).map_or(ZERO, |it| it.pool.min(debt));
         if burned > ZERO {
             self.add_to_pool(asset, -burned, out);

@@ -204,7 +204,7 @@ fn replay<R: Rules>(tape: &Tape, id: LedgerId, mut check: impl FnMut(&Record, &L
     let mut follower = Follower::of(&leader);
     for (.., record) in tape.records.iter().filter(|it| it.0 == id) {
         let block = CheckedBlock::check(record.block.clone(), leader.links());
-        leader.apply(record.number, record.term, &block);
+        leader.apply_at(Default::default(), (record.number, record.term), &block, block.height);
         follower.follow(record, &leader);
         check(record, &leader);
     }

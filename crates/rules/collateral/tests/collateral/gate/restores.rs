@@ -203,14 +203,12 @@ fn a_lost_assignment_that_is_made_again_counts_once() {
 }
 
 #[test]
-#[should_panic = "her lien was cut"]
 fn a_lost_assignment_that_was_redeemed_leaves_its_owners_lien_whole() {
     let custody = with_a_lost_assignment_made_again();
     assert_eq!(custody.supply().locked, usd(100), "her lien was cut");
 }
 
 #[test]
-#[should_panic = "the same key kept the units and the payment"]
 fn what_a_parent_redeemed_of_its_sub_accounts_units_is_burned_again() {
     let (mut custody, alice) = (Custody::funded(), owner("alice"));
     let account = SubAccount::numbered(1).key(&alice.public());
@@ -227,4 +225,43 @@ fn what_a_parent_redeemed_of_its_sub_accounts_units_is_burned_again() {
     custody.recover();
     custody.repair().unwrap();
     assert_eq!(custody.short(), usd(0), "the same key kept the units and the payment");
+}
+
+/// Alice's sub-account redeems 60 that a lost transfer brought it. The pool has `pooled`. Returns
+/// what is then free and locked for her and for her isolated account, which had locked 30 and 50.
+fn after_a_sub_accounts_lost_redemption(pooled: u64) -> [Amount; 4] {
+    let (mut custody, alice) = (Custody::funded(), owner("alice"));
+    let [debtor, isolated] = [SubAccount::numbered(1), SubAccount::isolated(MarketId(0))]
+        .map(|it| it.key(&alice.public()));
+    let (asset, life) = (USD, Span::hours(2));
+    let upkeep = Upkeep::Lock { asset, amount: usd(50), life };
+    custody.home.run(&alice, Action::FundSubAccount { account: isolated, upkeep }).unwrap();
+    custody.home.run(&alice, Action::Lock { asset, amount: usd(30), life }).unwrap();
+    custody.deposit("bob", 40 + pooled);
+    _ = custody.home.run(&owner("bob"), Action::FundPool { asset, amount: usd(pooled) });
+    let backup = custody.home.clone();
+    for (from, whole) in [(&alice, 20), (&owner("bob"), 40)] {
+        custody.home.run(from, Action::Transfer { asset, to: debtor, amount: usd(whole) }).unwrap();
+    }
+    let redeem = Action::Redeem { asset, amount: usd(60), to: "a bank".into(), fee_max: usd(0) };
+    custody.home.run(&alice, redeem.on_behalf_of(debtor)).unwrap();
+    custody.settle();
+    custody.restore(&backup);
+    custody.recover();
+    custody.repair().unwrap();
+    assert_eq!(custody.short(), usd(0));
+    let [own, other] = [alice.public(), isolated].map(|owner| {
+        let Ok(View::Holdings(it)) = custody.home.query(&Query::Holdings { owner }) else {
+            panic!()
+        };
+        [it.balances.iter().map(|it| it.free).sum(), it.liens.iter().map(|it| it.remaining).sum()]
+    });
+    [own[0], own[1], other[0], other[1]]
+}
+
+#[test]
+fn relatives_liens_pay_only_what_the_pool_cannot_and_an_isolated_accounts_pay_last() {
+    assert_eq!(after_a_sub_accounts_lost_redemption(40), [0, 30, 0, 50].map(usd));
+    assert_eq!(after_a_sub_accounts_lost_redemption(25), [0, 15, 0, 50].map(usd));
+    assert_eq!(after_a_sub_accounts_lost_redemption(0), [0, 0, 0, 40].map(usd));
 }

@@ -1,0 +1,172 @@
+//! Followers' checks of their leader's stamps: what a liar gains, and that no honest ledger stalls.
+
+use futures::future::join_all;
+use host::Random;
+use host::simulated::World;
+use wire::*;
+
+use crate::group::{Group, Seat};
+use crate::lies::{Liar, metrics};
+use crate::{HOME, VENUE, pass, until};
+
+const PACE: Span = Span::millis(100);
+const REFUSED: &str = "leaders_refused_total";
+const HOUR: i64 = 3_600_000_000;
+
+/// So many blocks after `last`, each a pace later and a height higher.
+fn paced(last: BlockInfo, count: u64) -> impl Iterator<Item = (Stamp, Height)> {
+    (1..=count).map(move |it| (last.stamp.after(Span(it * PACE.0)), last.height.plus(it)))
+}
+
+/// The most heights that any of `seats` has executed past the liar's first.
+async fn gain(group: &Group, liar: &Liar, seats: &[usize]) -> u64 {
+    let mut most = 0;
+    for &seat in seats {
+        most = most.max(group.status(seat).await.unwrap().executed.height.0 - liar.last.height.0);
+    }
+    most
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_asks_for_a_month_of_heights_gets_one() {
+    let mut group = Group::home().await;
+    let liar = Liar::take_over(&mut group).await;
+    let lie = (liar.last.stamp.after(PACE), liar.last.height.plus(30_000_000));
+    liar.log_times([lie; 50]).await;
+    assert_eq!(gain(&group, &liar, &liar.honest).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_races_its_stamps_gains_the_tolerance_and_is_replaced_even_with_a_replica_down()
+ {
+    for down in 0..=1 {
+        let mut group = Group::home().await;
+        let liar = Liar::take_over(&mut group).await;
+        let (lost, running) = liar.honest.split_at(down);
+        lost.iter().for_each(|seat| group.seats[*seat].kill());
+        liar.log_times(paced(liar.last, 3_000)).await;
+        pass(5_000).await;
+        let leader = group.leader().await;
+        assert!(running.contains(&leader) && makes_certificates(&group).await);
+        let gain = gain(&group, &liar, running).await;
+        assert!(gain <= 300 + 100, "30 s, and those that have passed, but not {gain}");
+        let refusals = metrics(&group, running, REFUSED).await;
+        assert!(refusals.iter().filter(|it| **it > 0).count() >= QUORUM, "{refusals:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn heights_that_a_leader_has_saved_up_get_no_signature_until_they_are_current() {
+    let mut group = Group::home().await;
+    let mut liar = Liar::take_over(&mut group).await;
+    // It keeps its place with blocks that stand still.
+    for _ in 0..120 {
+        liar.log_times([(liar.last.stamp, liar.last.height)]).await;
+    }
+    liar.count_signatures();
+    let mut blocks = paced(liar.last, 600);
+    liar.log_times(blocks.by_ref().take(250)).await;
+    assert_eq!((gain(&group, &liar, &liar.honest).await, liar.count_signatures()), (250, 0));
+    liar.log_times(blocks.skip(349)).await;
+    assert_eq!(liar.count_signatures(), 4);
+}
+
+/// Whether some replica gathers a new certificate within a second.
+async fn makes_certificates(group: &Group) -> bool {
+    let count = async || {
+        let mut sum = 0.0;
+        for seat in 0..KEYS {
+            if group.status(seat).await.is_some() {
+                sum += group.metric(seat, "certificates_total").await;
+            }
+        }
+        sum
+    };
+    let before = count().await;
+    pass(1_000).await;
+    count().await > before
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_that_starts_from_two_wrong_clocks_of_three_stalls_nobody_who_joins_it() {
+    let mut group = Group::home().await;
+    let [leader, first, second, far @ ..] = group.ranks().await;
+    [first, second].iter().for_each(|it| group.seats[*it].machine.set_wall_error(HOUR));
+    // Only the old leader's clock is heard beside theirs, and only it votes with them.
+    far.iter().for_each(|it| group.isolate(*it));
+    group.seats[leader].kill();
+    group.seats[leader].start();
+    pass(1_500).await;
+    group.world.heal();
+    until("the ledger signs", async || makes_certificates(&group).await.then_some(())).await;
+}
+
+/// Draws one fault. Some leave wrong clocks, or replicas down, for later ones to meet.
+async fn strike(group: &mut Group, random: &Random) {
+    let mut seats = Vec::from_iter(0..KEYS);
+    seats.sort_by_cached_key(|_| random.u64());
+    let victims = &seats[..*random.pick(&[1, 1, 2, 2, 3, 5])];
+    let error = random.pick(&[-HOUR, -40_000_000, 0, 0, 20_000_000, 40_000_000, HOUR]);
+    let stop: fn(&mut Seat) = match random.range(0..8) {
+        0..4 => {
+            return victims.iter().for_each(|it| group.seats[*it].machine.set_wall_error(*error));
+        }
+        4 => return victims.iter().for_each(|it| group.isolate(*it)),
+        5 => return group.world.set_delay(Span::millis(1).into()..Span::millis(60).into()),
+        6 => Seat::kill,
+        _ => Seat::power_off,
+    };
+    victims.iter().for_each(|it| stop(&mut group.seats[*it]));
+}
+
+/// Real replicas meet drift, wrong wall clocks, partitions, slow networks, kills and power cuts, a few at
+/// a time and in the middle of elections. Then any three or more run, and the clocks stay as wrong as they are.
+#[tokio::test(start_paused = true)]
+async fn no_fault_of_clocks_stalls_an_honest_ledger() {
+    let seeds = std::env::var("STAMP_SEEDS").map_or(6, |it| it.parse().unwrap());
+    let (mut slowest, mut refused) = (0, 0);
+    for seed in 0..seeds {
+        let (world, random) = (World::new(seed), Random::from_seed(!seed));
+        let ledger = [HOME, VENUE][seed as usize % 2];
+        let mut deployment = fixtures::with_observers(fixtures::deployment(1));
+        // The tolerance is then at its least, and catching up takes no long replay.
+        deployment.protocol.seizure_window = Span::seconds(10);
+        let mut group = Group::start_in(&world, deployment, ledger, Default::default()).await;
+        group.observers.iter_mut().for_each(|it| it.kill());
+        group.seats.iter().for_each(|it| it.machine.set_drift(random.range(0..1_000) as i64 - 500));
+        for round in 0..10 {
+            for _ in 0..random.range(1..5) {
+                strike(&mut group, &random).await;
+                pass(random.range(0..*random.pick(&[50, 400, 3_000, 12_000]))).await;
+            }
+            world.heal();
+            world.set_delay(Span(100).into()..Span::millis(1).into());
+            let (first, down) = (random.range(0..5) as usize, random.range(0..3) as usize);
+            for (place, seat) in (0..KEYS).map(|it| (it, (first + it) % KEYS)) {
+                match &mut group.seats[seat] {
+                    seat if seat.running.is_none() && place >= down => seat.start(),
+                    _ => {}
+                }
+            }
+            let mut seconds = 1;
+            while !(makes_certificates(&group).await && makes_certificates(&group).await) {
+                seconds += 1;
+                let statuses = join_all((0..KEYS).map(|it| group.status(it))).await;
+                // After several power cuts, replicas may have to hear all their peers to rejoin.
+                if statuses.iter().flatten().any(|it| it.role == Role::InDoubt) {
+                    group.seats.iter_mut().filter(|it| it.running.is_none()).for_each(Seat::start);
+                }
+                if seconds > 10 {
+                    let errors =
+                        Vec::from_iter(group.seats.iter().map(|it| it.machine.wall_error()));
+                    panic!("seed {seed} stalls in round {round}: {errors:?} {statuses:?}");
+                }
+            }
+            slowest = slowest.max(seconds);
+            let running = Vec::from_iter((0..KEYS).filter(|it| group.seats[*it].running.is_some()));
+            refused += u64::from(metrics(&group, &running, REFUSED).await.iter().any(|it| *it > 0));
+        }
+        group.seats.iter_mut().for_each(Seat::kill);
+    }
+    println!("{slowest} tries at most; in {refused} rounds a running replica had refused a leader");
+}

@@ -1,0 +1,35 @@
+# A short reserve at the venue
+
+## The problem
+
+A gate knew when the outside held less than it owed, and stopped redemptions. The venue went on counting the asset in full. Anyone could then buy units that nobody could redeem, lock them, and trade against sound collateral.
+
+## What the venue does about it
+
+| Option | Outcome |
+| --- | --- |
+| Freeze the link | Rejected with the gate. Every asset's liens age, and their debtors go free |
+| Scale the asset's price by the backed share | Not built. One false report from a lone signer would liquidate every holder and seize at that price, which nothing undoes |
+| A doubt whose worse value is zero, like a halt | Not built. A reserve that lacks one millionth would stop all new risk on the asset |
+| A doubt that holds the price still, like a suspect one | Not built. A shortage can last for days, and a fall in the price would liquidate nobody meanwhile |
+| **A doubt whose worse value is the backed share, while the price moves** | Chosen |
+
+Other doubts count a claim twice for a breach, since its price may have risen. A short reserve cannot make a unit dearer, so it gives no benefit. With one, a debtor would have been safer in the unsound asset than in a sound one.
+
+The share is rounded down to a hundredth of a percent, because every deposit moves it and each change costs the venue a look at its accounts.
+The venue reads these messages before the block's prices. Otherwise a lock in the same block would have counted as held before the doubt.
+
+`old` and `suspect` are shown in place of `reserve_short`, since operators must see a suspect price to confirm it. The share still applies then, so an exported state lists it apart.
+
+## What it costs
+
+Nothing is seized from or drawn in an asset in doubt. After a restore that lost a seizure, the fund could once pay for the cover directly. Now somebody covers first, and the fund repays them.
+
+Positions that were open before the shortage still count the whole price for a breach. That is the price of liquidating nobody on the signers' word, and is a known issue.
+
+The frozen venues matched on `Doubt` with no wildcard, so three of their matches gained an arm that cannot be reached.
+
+## What is left
+
+- A proof says only that the asset is in doubt, and not by what share.
+- A settlement waits for some asset that is not in doubt, so a venue with one asset pays no funding while its reserve is short.
