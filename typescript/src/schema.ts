@@ -2567,6 +2567,11 @@ export interface components {
             held: components["schemas"]["Amount"];
             payable?: components["schemas"]["Amount"] | null;
         };
+        GateSigner: {
+            /** @description When it last sent a report that followed the cursor, or else when the terms were set. */
+            heard_at: components["schemas"]["Stamp"];
+            signer: components["schemas"]["Key"];
+        };
         GateSlot: {
             endorsements: components["schemas"]["Endorsement"][];
             purpose: components["schemas"]["SlotPurpose"];
@@ -2599,6 +2604,10 @@ export interface components {
             books: components["schemas"]["GateBooks"][];
             /** @description The calls that wait for a slot. */
             calls: string[];
+            /** @description A running hash of every deposit and used slot that it has taken. */
+            digest: components["schemas"]["Hash"];
+            /** @description In the order of the terms' signers. */
+            heard: components["schemas"]["GateSigner"][];
             progress: components["schemas"]["GateProgress"];
             /** @description From `next_slot` on, in order. */
             slots: components["schemas"]["GateSlot"][];

@@ -50,7 +50,7 @@ pub use json::{parse, parse_exactly};
 pub use remote::{Remote, RemoteError, RemoteStatement};
 pub use risk_desk::RiskDesk;
 pub use server::{Tls, serve};
-pub use webhook::Webhook;
+pub use webhook::{Webhook, private_url};
 
 use crate::archive::Archive;
 use crate::guards::Parameters;

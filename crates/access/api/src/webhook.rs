@@ -10,6 +10,17 @@ use crate::remote::{RESOLVE_TIME_MAX, RemoteError, agent, is_private};
 /// For the answer, once the receiver has been reached.
 const POST_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// Parses the `url` of `what`, if nobody on the way can read or change what is sent there.
+pub fn private_url(what: &str, url: &str) -> Result<(Agent, Uri), RemoteError> {
+    let has_private_origin = |url: &Uri| {
+        (url.scheme().zip(url.authority()))
+            .is_some_and(|(scheme, host)| is_private(&format!("{scheme}://{host}")))
+    };
+    let rule = format!("{what} must be https://…, or http:// with a loopback address and a port");
+    let url = url.parse().ok().filter(has_private_origin).ok_or(RemoteError::BadOption(rule))?;
+    Ok((agent(None)?, url))
+}
+
 /// Such a URL often holds a secret, so no error repeats it.
 pub struct Webhook {
     agent: Agent,
@@ -18,13 +29,7 @@ pub struct Webhook {
 
 impl Webhook {
     pub fn new(url: &str) -> Result<Self, RemoteError> {
-        let has_private_origin = |url: &Uri| {
-            (url.scheme().zip(url.authority()))
-                .is_some_and(|(scheme, host)| is_private(&format!("{scheme}://{host}")))
-        };
-        let rule = "a webhook must be https://…, or http:// with a loopback address and a port";
-        let url = url.parse().ok().filter(has_private_origin);
-        Ok(Self { url: url.ok_or(RemoteError::BadOption(rule.to_owned()))?, agent: agent(None)? })
+        private_url("a webhook", url).map(|(agent, url)| Self { agent, url })
     }
 
     /// Blocks until the receiver has answered with a status of 2xx, or has failed to.

@@ -1,6 +1,6 @@
-//! A gate whose reserve is short, or that has deposits for its operators to assign.
+//! A gate whose reserve is short, that has deposits for its operators to assign, or a silent signer.
 
-use wire::{Amount, GateBooks};
+use wire::{Amount, GateBooks, Key};
 
 use super::{Finding, LedgerFacts, listed};
 
@@ -36,5 +36,13 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
             ),
         )
     });
-    short.into_iter().chain(parked).collect()
+    let silent = Vec::from_iter(gate.silent_signers().iter().map(Key::to_string));
+    let silent = listed(&silent).map(|keys| {
+        Finding::warning(
+            "signer_silent",
+            format!("these signers of the gate of {name} have gone silent: {keys}"),
+            "start each again, and read its log; a vault's withdrawals stop before its deposits do",
+        )
+    });
+    short.into_iter().chain(parked).chain(silent).collect()
 }

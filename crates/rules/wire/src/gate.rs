@@ -216,6 +216,10 @@ pub struct GateView {
     pub slots: Vec<GateSlot>,
     /// The calls that wait for a slot.
     pub calls: Vec<String>,
+    /// A running hash of every deposit and used slot that it has taken.
+    pub digest: Hash,
+    /// In the order of the terms' signers.
+    pub heard: Vec<GateSigner>,
 }
 
 /// What waits at a gate.

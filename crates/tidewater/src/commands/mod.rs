@@ -23,6 +23,7 @@ mod standby;
 mod status;
 mod trader;
 mod up;
+mod vault;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -77,6 +78,8 @@ commands! {
     Funding(trader::past::Funding),
     Payout(trader::funds::Payout),
     Transfer(trader::funds::Transfer),
+    Deposit(trader::tokens::Deposit),
+    Withdraw(trader::tokens::Withdraw),
     Redeem(trader::gate::Redeem),
     Agent(trader::keys::Agent),
     SubAccount(trader::sub_accounts::SubAccount),
@@ -93,6 +96,9 @@ commands! {
     Gateway(gateway::Gateway),
     Oracle(oracle::Oracle),
     Maker(maker::Maker),
+    Signer(vault::roles::Signer),
+    Carrier(vault::roles::Carrier),
+    Guardian(vault::roles::Guardian),
 
     // Operating
     Init(init::Init),
@@ -102,6 +108,7 @@ commands! {
     History(history::History),
     Mint(trader::funds::Mint),
     Gate(trader::gate::Gate),
+    Vault(vault::Vault),
     FundPool(trader::funds::FundPool),
 
     // Watching risk
@@ -124,6 +131,7 @@ impl Command {
     pub fn is_server(&self) -> bool {
         matches!(self, Self::Replica(_) | Self::Observer(_) | Self::Standby(_))
             || matches!(self, Self::FeedServer(_) | Self::Gateway(_) | Self::Oracle(_))
+            || matches!(self, Self::Signer(_) | Self::Carrier(_) | Self::Guardian(_))
             || matches!(self, Self::Relay(relay) if !relay.once)
             || matches!(self, Self::Keeper(keeper) if keeper.is_server())
     }

@@ -33,6 +33,8 @@ pub(crate) struct Gate {
     progress: GateProgress,
     /// At most one for each signer.
     votes: Vec<GateVote>,
+    digest: wire::Hash,
+    heard: Vec<wire::GateSigner>,
     books: BTreeMap<AssetId, Books>,
     /// Consecutive, from the next slot on.
     slots: VecDeque<GateSlot>,
@@ -66,6 +68,8 @@ impl Gate {
             terms,
             progress,
             votes,
+            digest: wire::Hash([0; 32]),
+            heard: vec![],
             books,
             slots,
             calls,
@@ -86,6 +90,8 @@ impl Gate {
             terms: self.terms.clone(),
             progress: self.progress.clone(),
             votes: self.votes.clone(),
+            digest: self.digest,
+            heard: self.heard.clone(),
             books: self.books.iter().map(|(&id, it)| it.view(id, funds.minted(id))).collect(),
             slots: self.slots.iter().cloned().collect(),
             calls: self.calls.iter().cloned().collect(),
@@ -217,6 +223,8 @@ impl Collateral {
         self.change_gate(context, |Change { gate, context, .. }| {
             gate.terms.clone_from(terms);
             gate.votes.clear();
+            let listed = |&signer| wire::GateSigner { signer, heard_at: context.block.stamp };
+            gate.heard = terms.signers.iter().map(listed).collect();
             for slot in &mut gate.slots {
                 slot.endorsements.retain(|it| terms.signers.contains(&it.signer));
             }

@@ -18,6 +18,8 @@ impl Collateral {
         self.gate()?.require_signer(signer)?;
         self.gate()?.require_next(report)?;
         Ok(self.change_gate(context, |change| {
+            let heard = change.gate.heard.iter_mut().filter(|it| it.signer == signer);
+            heard.for_each(|it| it.heard_at = change.context.block.stamp);
             let votes = change.gate.vote(signer, report);
             let applied = votes >= change.gate.terms.threshold;
             if applied {
@@ -61,6 +63,7 @@ impl Gate {
 impl Change<'_> {
     fn apply(&mut self, report: &GateReport) {
         for item in &report.items {
+            self.gate.digest = item.extend(self.gate.digest);
             match *item {
                 GateItem::Deposit { asset, ref to, amount, ref reference } => {
                     self.deposit(asset, to, amount, reference);

@@ -1,7 +1,8 @@
 //! What waits at a collateral ledger's gate, and whether its reserves suffice.
 
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use wire::{Amount, GateBooks, Query, Supply, View};
+use wire::{Amount, GateBooks, GateView, Query, Supply, View};
 
 use super::gauges::Labelled;
 use crate::execute::LiveState;
@@ -15,15 +16,19 @@ const GAUGES: [(&str, &str, Read); 3] = [
     ("gate_parked", "The deposited units that operators have yet to assign", |it| it.parked),
 ];
 
-pub fn ask(state: &mut dyn LiveState) -> Vec<GateBooks> {
+pub fn ask(state: &mut dyn LiveState) -> Option<Box<GateView>> {
     match state.read(&Query::Gate).finish(state) {
-        Ok(View::Gate(Some(gate))) => gate.books,
-        _ => vec![],
+        Ok(View::Gate(gate)) => gate,
+        _ => None,
     }
 }
 
 /// An asset outside the gate reads zero.
-pub fn read(registry: &mut Registry, assets: &[Supply], books: &[GateBooks]) {
+pub fn read(registry: &mut Registry, assets: &[Supply], gate: &Option<Box<GateView>>) {
+    let help = "How many of the gate's signers have gone silent while others report";
+    let silent: Gauge = metric(registry, "gate_signers_silent", help);
+    silent.set(gate.as_ref().map_or(0, |it| it.silent_signers().len() as i64));
+    let books = gate.as_ref().map_or(&[][..], |it| &it.books);
     for (name, help, read) in GAUGES {
         let family: Labelled = metric(registry, name, help);
         for Supply { asset, .. } in assets {

@@ -18,17 +18,17 @@ use crate::target::{Target, ledger_named};
 #[command(after_help = "Example:\n  tidewater redeem SALT 250 --to DE89370400440532013000")]
 pub struct Redeem {
     /// The asset's name
-    asset: String,
+    pub(super) asset: String,
     /// How much is to be paid out. The gate's fee comes on top
-    amount: Amount,
+    pub(super) amount: Amount,
     /// Where to pay it, in the form that the custodian or the vault asks for
     #[arg(long, value_name = "DESTINATION")]
-    to: String,
+    pub(super) to: String,
     /// The highest fee that you accept [default: the present fee]
     #[arg(long, value_name = "AMOUNT")]
     fee_max: Option<Amount>,
     #[command(flatten)]
-    signer: Signer,
+    pub(super) signer: Signer,
 }
 
 impl Redeem {
@@ -178,7 +178,7 @@ async fn labels(client: &Client, output: Output) -> Labels {
     if output.json { Labels::of_file(client) } else { Labels::read(client).await }
 }
 
-async fn read_gate(ledger: &Ledger) -> Outcome<Box<GateView>> {
+pub async fn read_gate(ledger: &Ledger) -> Outcome<Box<GateView>> {
     let none = || Failure::new("no_gate", format!("{} has no gate", ledger.name()));
     ledger.gate_if_any().await?.ok_or_else(none)
 }

@@ -14,7 +14,7 @@ pub mod keys;
 pub mod liens;
 pub mod markets;
 mod member;
-mod names;
+pub mod names;
 pub mod order_options;
 pub mod orders;
 pub mod past;
@@ -23,6 +23,7 @@ mod preview;
 mod show;
 mod stuck;
 pub mod sub_accounts;
+pub mod tokens;
 mod triggers;
 
 use std::path::PathBuf;

@@ -1,0 +1,64 @@
+//! An ERC-20 token with the odd habits of real ones, which anyone may switch on.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::{Address, U256};
+use alloy_sol_types::{SolInterface, SolValue};
+
+use super::state::{Run, require};
+use crate::abi::TestToken::TestTokenCalls;
+use crate::abi::Token::{TokenCalls, Transfer};
+
+#[derive(Clone, Default)]
+pub struct Token {
+    decimals: u8,
+    balances: BTreeMap<Address, U256>,
+    frozen: BTreeMap<Address, u8>,
+    fee_percent: u8,
+    returns_nothing: bool,
+}
+
+impl Token {
+    pub fn new(decimals: u8) -> Self {
+        Self { decimals, ..Self::default() }
+    }
+
+    fn balance(&mut self, owner: Address) -> &mut U256 {
+        self.balances.entry(owner).or_default()
+    }
+
+    fn adjust(&mut self, call: TestTokenCalls) {
+        match call {
+            TestTokenCalls::setBalance(it) => *self.balance(it.owner) = it.balance,
+            TestTokenCalls::freeze(it) => _ = self.frozen.insert(it.owner, it.how),
+            TestTokenCalls::setHabits(it) => {
+                (self.fee_percent, self.returns_nothing) = (it.feePercent, it.returnsNothing);
+            }
+        }
+    }
+}
+
+impl Run {
+    pub fn call_token(&mut self, from: Address, at: Address, data: &[u8]) -> Option<Vec<u8>> {
+        let token = self.state.tokens.get_mut(&at)?;
+        let (to, value) = match TokenCalls::abi_decode(data) {
+            Ok(TokenCalls::decimals(_)) => return Some(U256::from(token.decimals).abi_encode()),
+            Ok(TokenCalls::balanceOf(it)) => return Some(token.balance(it.owner).abi_encode()),
+            Ok(TokenCalls::transfer(it)) => (it.to, it.value),
+            Err(_) => {
+                token.adjust(TestTokenCalls::abi_decode(data).ok()?);
+                return Some(vec![]);
+            }
+        };
+        require([from, to].iter().all(|it| token.frozen.get(it) != Some(&1)))?;
+        if token.frozen.get(&to) == Some(&2) {
+            return Some(false.abi_encode());
+        }
+        let fee = value.checked_mul(U256::from(token.fee_percent))? / U256::from(100);
+        *token.balance(from) = token.balance(from).checked_sub(value)?;
+        *token.balance(to) = token.balance(to).checked_add(value.checked_sub(fee)?)?;
+        let returned = if token.returns_nothing { vec![] } else { true.abi_encode() };
+        self.emit(at, Transfer { from, to, value });
+        Some(returned)
+    }
+}

@@ -1,0 +1,99 @@
+//! What the vault holds, and how that compares with what its ledger owes.
+
+use alloy_primitives::address;
+use chain::abi::Token::{balanceOfCall, transferCall};
+use chain::{Address, B256, Call, Head, Node, U256};
+use serde::Serialize;
+use wire::{Amount, AssetId, GateBooks, GateView};
+
+use crate::{Error, Result, Token, Vault};
+
+/// Where a trial transfer goes: "tidewater: any payee" in ASCII, which no token's rules single out.
+const ANY_PAYEE: Address = address!("7469646577617465723a20616e79207061796565");
+
+/// Tokens that their issuer has frozen count as none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Balances {
+    pub reserve: Amount,
+    pub float: Amount,
+    /// Their sum, which is rounded down only once.
+    pub held: Amount,
+}
+
+/// A gate's books beside the chain's balances, both as of the last block that the gate has read.
+#[derive(Clone, Debug, Serialize)]
+pub struct Backing {
+    pub block: u64,
+    pub hash: B256,
+    /// In seconds since 1970.
+    pub time: u64,
+    pub finalized: u64,
+    pub assets: Vec<AssetBacking>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct AssetBacking {
+    pub asset: AssetId,
+    pub owed: Amount,
+    #[serde(flatten)]
+    pub balances: Balances,
+    pub short: Amount,
+}
+
+pub(crate) fn books(gate: &GateView, asset: AssetId) -> GateBooks {
+    gate.books.iter().find(|it| it.asset == asset).copied().unwrap_or_default()
+}
+
+impl Token {
+    pub fn balance(&self, node: &Node, owner: Address, at: &Head) -> Result<U256> {
+        Ok(node.read(self.address, balanceOfCall { owner }, at)?)
+    }
+
+    pub(crate) fn transfer(&self, to: Address, amount: Amount) -> Call {
+        Call::new(self.address, &transferCall { to, value: self.raw(amount) })
+    }
+
+    /// Some tokens fail by returning false, and some succeed by returning nothing.
+    pub(crate) fn allows(&self, node: &Node, from: Address, call: &Call, at: &Head) -> Result<bool> {
+        let returned = node.attempt(from, call, at)?;
+        Ok(returned.is_some_and(|it| it.is_empty() || it.iter().any(|byte| *byte != 0)))
+    }
+
+    fn unfrozen_balance(&self, node: &Node, owner: Address, at: &Head) -> Result<U256> {
+        let (balance, least) = (self.balance(node, owner, at)?, Amount(1));
+        let can_move = balance < self.raw(least)
+            || self.allows(node, owner, &self.transfer(ANY_PAYEE, least), at)?;
+        Ok(if can_move { balance } else { U256::ZERO })
+    }
+}
+
+impl Vault {
+    pub fn balances(&self, node: &Node, token: &Token, at: &Head) -> Result<Balances> {
+        let reserve = token.unfrozen_balance(node, self.reserve, at)?;
+        let float = token.unfrozen_balance(node, self.float_at(at.number), at)?;
+        let [reserve, float, held] =
+            [reserve, float, reserve.saturating_add(float)].map(|it| token.amount_floor(it));
+        Ok(Balances { reserve, float, held })
+    }
+
+    /// It trusts the ledger only for what is owed.
+    pub fn backing(&self, node: &Node, gate: &GateView) -> Result<Backing> {
+        self.check_gate(gate)?;
+        let head = self.confirm_whole(node, gate)?;
+        let compare = |token: &Token| {
+            let (asset, balances) = (token.asset, self.balances(node, token, &head)?);
+            let owed = books(gate, asset).owed;
+            Ok(AssetBacking { asset, owed, balances, short: owed - owed.min(balances.held) })
+        };
+        let assets = self.tokens_at(head.number).into_iter().map(compare).collect::<Result<_>>()?;
+        let finalized = node.finalized()?.number;
+        Ok(Backing { block: head.number, hash: head.hash(), time: head.timestamp, finalized, assets })
+    }
+
+    pub(crate) fn require_held(&self, node: &Node, asset: AssetId, owed: Amount, at: &Head) -> Result<()> {
+        match self.balances(node, self.token(asset)?, at)?.held {
+            held if held < owed => Err(Error::Short { asset, short: owed - held }),
+            _ => Ok(()),
+        }
+    }
+}

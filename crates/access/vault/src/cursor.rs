@@ -1,0 +1,84 @@
+//! What a gate's cursor and mark mean on a chain.
+
+use chain::{B256, Head, Node};
+use wire::{GATE_POSITION_MAX, GateView};
+
+use crate::{Error, Result, Vault};
+
+/// More than a block can hold. It is a power of ten, so that a cursor shows its block.
+pub(crate) const ITEMS_PER_BLOCK: u64 = 100_000;
+pub(crate) const BLOCK_MAX: u64 = GATE_POSITION_MAX / ITEMS_PER_BLOCK - 1;
+
+/// The next item to be reported. A crowded block spans reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cursor {
+    pub block: u64,
+    pub item: usize,
+}
+
+impl Cursor {
+    pub fn after(block: u64) -> Self {
+        Self { block: block + 1, item: 0 }
+    }
+
+    pub fn position(self) -> u64 {
+        self.block * ITEMS_PER_BLOCK + self.item as u64
+    }
+
+    /// The last block that has been read, in whole or in part.
+    pub fn last_block(self) -> u64 {
+        self.block.saturating_sub((self.item == 0).into())
+    }
+}
+
+/// A mark's hash of the last block that was read, and its fingerprint of the vault.
+fn parse_mark(gate: &GateView) -> Option<(B256, B256)> {
+    let (hash, fingerprint) = gate.progress.mark.split_once(' ')?;
+    hash.parse().ok().zip(fingerprint.parse().ok())
+}
+
+impl Vault {
+    /// A new gate's cursor is 0, which means the vault's start.
+    pub(crate) fn cursor(&self, position: u64) -> Cursor {
+        let item = (position % ITEMS_PER_BLOCK) as usize;
+        Cursor { block: position / ITEMS_PER_BLOCK, item }.max(Cursor { block: self.start, item: 0 })
+    }
+
+    pub(crate) fn mark(&self, head: &Head) -> String {
+        format!("{} {}", head.hash(), self.fingerprint(head.number))
+    }
+
+    /// The last block that the gate has read, if this node has finalized the very same.
+    pub(crate) fn confirm(&self, node: &Node, finalized: &Head, gate: &GateView) -> Result<Head> {
+        let read = self.cursor(gate.progress.cursor).last_block();
+        if finalized.number < read {
+            return Err(Error::NodeBehind { finalized: finalized.number, read });
+        }
+        let head = node.head(read)?;
+        // A gate has no mark at first, or after operators have moved its cursor.
+        if gate.progress.mark.is_empty() {
+            return Ok(head);
+        }
+        match parse_mark(gate) {
+            Some((hash, _)) if hash != head.hash() => {
+                Err(Error::Disagreement(format!("block {read} is {}, and not {hash}", head.hash())))
+            }
+            Some((_, fingerprint)) if fingerprint == self.fingerprint(read) => Ok(head),
+            _ => Err(Error::Disagreement(
+                "the gate's signers report other contracts or tokens than this vault's file has".into(),
+            )),
+        }
+    }
+
+    /// Whether the gate has read all of its last block. Only then do its books and slots go by that block.
+    pub(crate) fn is_whole(&self, gate: &GateView) -> bool {
+        self.cursor(gate.progress.cursor).item == 0 && !gate.progress.mark.is_empty()
+    }
+
+    /// The last block that the gate has read, if that is whole and confirmed.
+    pub(crate) fn confirm_whole(&self, node: &Node, gate: &GateView) -> Result<Head> {
+        let head = self.confirm(node, &node.finalized()?, gate)?;
+        let unread = || Error::NotReady("the signers have yet to report a whole block".into());
+        self.is_whole(gate).then_some(head).ok_or_else(unread)
+    }
+}

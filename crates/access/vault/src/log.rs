@@ -1,0 +1,191 @@
+//! Turns each finalized block into the items of a gate's log. They depend on that block alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use alloy_primitives::BloomInput;
+use alloy_sol_types::SolEvent;
+use chain::abi::Safe::{ExecutionFailure, ExecutionSuccess, SafeMultiSigTransaction};
+use chain::abi::Token::{Transfer, transferCall};
+use chain::{Address, Call, Executed, Head, Node, U256};
+use wire::{Amount, GateItem, Key, Redemption};
+
+use crate::cursor::ITEMS_PER_BLOCK;
+use crate::file::STRIDE_MAX;
+use crate::{Error, Result, Token, Vault};
+
+pub(crate) struct Block {
+    pub head: Head,
+    /// Their slots have no numbers yet.
+    pub items: Vec<GateItem>,
+}
+
+/// The blocks that were read last.
+#[derive(Default)]
+pub(crate) struct Log(BTreeMap<u64, Arc<Block>>);
+
+impl Log {
+    /// The caller has checked that it is final.
+    pub fn block(&mut self, vault: &Vault, node: &Node, number: u64) -> Result<Arc<Block>> {
+        if let Some(block) = self.0.get(&number) {
+            return Ok(block.clone());
+        }
+        let head = node.head(number)?;
+        let block = Arc::new(Block { items: read(vault, node, &head)?, head });
+        if self.0.len() as u64 >= 2 * STRIDE_MAX {
+            self.0.clear();
+        }
+        self.0.insert(number, block.clone());
+        Ok(block)
+    }
+}
+
+/// Numbers slots by counting them, so that nothing that a thief does to the float can stop the reports.
+pub(crate) fn numbered(items: &[GateItem], next_slot: &mut u64) -> Vec<GateItem> {
+    let mut items = items.to_vec();
+    for item in &mut items {
+        if let GateItem::Used { slot, .. } = item {
+            (*slot, *next_slot) = (*next_slot, *next_slot + 1);
+        }
+    }
+    items
+}
+
+enum Entry<'a> {
+    Deposit { token: &'a Token, raw: U256, from: Address, owner: Option<Key>, reference: String },
+    Used { redemption: Option<Redemption>, has_moved: bool, succeeded: bool, reference: String },
+}
+
+/// What a token's logs say entered and left the vault.
+#[derive(Default)]
+struct Flow {
+    inward: U256,
+    outward: U256,
+}
+
+struct Reader<'a> {
+    vault: &'a Vault,
+    number: u64,
+    float: Address,
+    tokens: Vec<&'a Token>,
+    entries: Vec<Entry<'a>>,
+    flows: BTreeMap<Address, Flow>,
+}
+
+fn read(vault: &Vault, node: &Node, head: &Head) -> Result<Vec<GateItem>> {
+    let (number, float) = (head.number, vault.float_at(head.number));
+    let may_have = |bytes: &[u8]| head.logs_bloom.contains_input(BloomInput::Raw(bytes));
+    let topics = [vault.reserve, float].map(|it| it.into_word());
+    if !may_have(&float[..]) && !topics.iter().any(|it| may_have(&it[..])) {
+        return Ok(vec![]);
+    }
+    let (tokens, entries, flows) = (vault.tokens_at(number), vec![], BTreeMap::new());
+    let mut reader = Reader { vault, number, float, tokens, entries, flows };
+    node.executed(head)?.iter().for_each(|it| reader.read(it));
+    let items = reader.items(node, head)?;
+    let cause = || chain::Error::BadAnswer(format!("block {number} has {} items", items.len()));
+    if (items.len() as u64) < ITEMS_PER_BLOCK { Ok(items) } else { Err(Error::Chain(cause())) }
+}
+
+impl<'a> Reader<'a> {
+    fn read(&mut self, transaction: &Executed) {
+        // A payee's code may run the float's next transaction inside its own payment.
+        let mut running = vec![];
+        for (place, log) in transaction.logs.iter().enumerate() {
+            let reference = || format!("{}:{place}", transaction.hash);
+            let token = self.tokens.iter().copied().find(|it| it.address == log.address);
+            if let Some((token, it)) = token.zip(Transfer::decode_log_data(log).ok()) {
+                self.transfer(transaction, token, &it, running.last().copied(), reference);
+            } else if log.address != self.float {
+                continue;
+            } else if let Ok(it) = SafeMultiSigTransaction::decode_log_data(log) {
+                running.push(self.entries.len());
+                let (redemption, reference) = (self.vault.redemption_in(&it, self.number), reference());
+                self.entries.push(Entry::Used { redemption, has_moved: false, succeeded: false, reference });
+            } else if ExecutionFailure::decode_log_data(log).is_ok() {
+                running.pop();
+            } else if ExecutionSuccess::decode_log_data(log).is_ok()
+                && let Some(Entry::Used { has_moved, succeeded, .. }) =
+                    running.pop().map(|it| &mut self.entries[it])
+            {
+                // Some tokens fail by returning false, so only a log counts.
+                *succeeded = *has_moved;
+            }
+        }
+    }
+
+    fn transfer(
+        &mut self,
+        transaction: &Executed,
+        token: &'a Token,
+        &Transfer { from, to, value }: &Transfer,
+        running: Option<usize>,
+        reference: impl Fn() -> String,
+    ) {
+        if let Some(Entry::Used { redemption: Some(paid), has_moved, .. }) =
+            running.map(|it| &mut self.entries[it])
+        {
+            *has_moved |= from == self.float && paid.asset == token.asset && !value.is_zero();
+        }
+        let flow = self.flows.entry(token.address).or_default();
+        match [from, to].map(|it| it == self.float || it == self.vault.reserve) {
+            [true, false] => flow.outward = flow.outward.saturating_add(value),
+            [false, true] => {
+                flow.inward = flow.inward.saturating_add(value);
+                // Only the sender's own call can name an owner. Whoever relays a call could add a name.
+                let call = Call::new(token.address, &transferCall { to, value });
+                let memo = transaction.input.strip_prefix(&call.data[..]);
+                let memo = memo.filter(|_| transaction.to == Some(call.to));
+                let owner = memo.and_then(|it| it.try_into().ok()).map(Key);
+                self.entries.push(Entry::Deposit { token, raw: value, from, owner, reference: reference() });
+            }
+            _ => {}
+        }
+    }
+
+    /// How much of what was logged as deposited the balances bear out. A token may take a fee.
+    fn arrived(&self, node: &Node, token: &Token, flow: &Flow, head: &Head) -> Result<U256> {
+        let held = |at: &Head| -> Result<U256> {
+            let reserve = token.balance(node, self.vault.reserve, at)?;
+            Ok(reserve.saturating_add(token.balance(node, self.float, at)?))
+        };
+        let before = held(&node.head(head.number.saturating_sub(1))?)?;
+        Ok(held(head)?.saturating_add(flow.outward).saturating_sub(before).min(flow.inward))
+    }
+
+    fn items(self, node: &Node, head: &Head) -> Result<Vec<GateItem>> {
+        let mut shares = BTreeMap::new();
+        for token in &self.tokens {
+            if let Some(flow) = self.flows.get(&token.address).filter(|it| !it.inward.is_zero()) {
+                shares.insert(token.asset, (self.arrived(node, token, flow, head)?, flow.inward));
+            }
+        }
+        let mut items = vec![];
+        for entry in self.entries {
+            match entry {
+                Entry::Used { redemption, succeeded, reference, .. } => {
+                    items.push(GateItem::Used { slot: 0, redemption, succeeded, reference });
+                }
+                Entry::Deposit { token, raw, from, owner, reference } => {
+                    let Some(&(arrived, logged)) = shares.get(&token.asset) else { continue };
+                    let is_whole = arrived == logged;
+                    // The gate parks a deposit whose `to` is not just a key.
+                    let to = match owner {
+                        Some(owner) if is_whole => owner.to_string(),
+                        Some(owner) => format!("{owner}, from {from}, arrived short"),
+                        None => format!("from {from}"),
+                    };
+                    let raw = if is_whole { raw } else { raw.saturating_mul(arrived) / logged };
+                    let mut left = token.amount_floor(raw);
+                    while left > Amount::ZERO {
+                        let (asset, amount) = (token.asset, left.min(Amount::MAX));
+                        let (to, reference) = (to.clone(), reference.clone());
+                        items.push(GateItem::Deposit { asset, to, amount, reference });
+                        left -= amount;
+                    }
+                }
+            }
+        }
+        Ok(items)
+    }
+}

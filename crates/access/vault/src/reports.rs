@@ -1,0 +1,95 @@
+//! A signer's next report. It ends with the first block that has an item, or at the next stride, so
+//! signers agree however far each one's node has got.
+
+use chain::Head;
+use wire::{Amount, GATE_ITEMS_MAX, GateItem, GatePhase, GateReport, GateReserve, GateView};
+
+use crate::balances::books;
+use crate::cursor::Cursor;
+use crate::log::numbered;
+use crate::maintenance::{Stock, due};
+use crate::payment::nonce;
+use crate::{Error, Reserve, Result, Signer};
+
+/// This leaves room for a call.
+const ITEMS_MAX: usize = GATE_ITEMS_MAX - 1;
+
+impl Signer {
+    /// `read` is the last block that the gate has read.
+    pub(crate) fn report(
+        &mut self,
+        gate: &GateView,
+        read: &Head,
+        finalized: &Head,
+    ) -> Result<Option<GateReport>> {
+        let (mut cursor, mut last) = (self.vault.cursor(gate.progress.cursor), read.hash());
+        while cursor.block <= finalized.number {
+            let block = self.log.block(&self.vault, &self.node, cursor.block)?;
+            let head = &block.head;
+            if last != if cursor.item == 0 { head.parent_hash } else { head.hash() } {
+                self.log = Default::default();
+                let cause = format!("a finalized block before {} was replaced", head.number);
+                return Err(Error::Disagreement(cause));
+            }
+            let left = block.items.get(cursor.item..).unwrap_or_default();
+            if left.is_empty() && cursor.item == 0 && !head.number.is_multiple_of(self.vault.stride) {
+                (cursor, last) = (Cursor::after(head.number), head.hash());
+                continue;
+            }
+            let mut next_slot = gate.progress.next_slot;
+            let items = numbered(&left[..left.len().min(ITEMS_MAX)], &mut next_slot);
+            let mut report = GateReport { items, mark: self.vault.mark(head), ..gate.next_report() };
+            if left.len() > ITEMS_MAX {
+                report.upto = Cursor { item: cursor.item + ITEMS_MAX, ..cursor }.position();
+            } else {
+                self.end_with(head, finalized, gate, &mut report)?;
+            }
+            return Ok(Some(report));
+        }
+        Ok(None)
+    }
+
+    fn end_with(
+        &mut self,
+        head: &Head,
+        finalized: &Head,
+        gate: &GateView,
+        report: &mut GateReport,
+    ) -> Result<()> {
+        let (vault, node) = (&self.vault, &self.node);
+        report.upto = Cursor::after(head.number).position();
+        if gate.progress.phase == GatePhase::Reading {
+            // The time shows that this node is not behind those that the lost blocks went by.
+            let is_later = head.timestamp > gate.progress.restore.0 / 1_000_000;
+            let float = vault.float_at(head.number);
+            report.at_end = is_later
+                && float == vault.float_at(finalized.number)
+                && nonce(node, float, head)? == nonce(node, float, finalized)?;
+        }
+
+        let mut stocks = vec![];
+        for token in vault.tokens_at(head.number) {
+            let (asset, balances) = (token.asset, vault.balances(node, token, head)?);
+            let settled = report.items.iter().map(|item| match item {
+                GateItem::Used { redemption: Some(it), .. } if it.asset == asset => it.amount.0,
+                _ => 0,
+            });
+            let unpaid = Amount(settled.fold(books(gate, asset).unpaid.0, u64::saturating_sub));
+            report.reserves.push(GateReserve { asset, held: balances.held, payable: Some(balances.float) });
+            stocks.push(Stock { token, balances, unpaid });
+        }
+        self.reserve.advance(vault, node, head)?;
+        let call = due(vault, node, gate, (&stocks, &self.reserve), head)?;
+        report.items.extend(call.map(|it| GateItem::Call { call: it.to_string() }));
+        Ok(())
+    }
+
+    /// A new gate credits nothing until the contracts are sound, and their delays are in force.
+    pub(crate) fn require_opened(&self, gate: &GateView, finalized: &Head) -> Result<()> {
+        if gate.progress.cursor > 0 || gate.progress.phase != GatePhase::Open {
+            return Ok(());
+        }
+        let reserve = Reserve::read(&self.vault, &self.node, finalized)?;
+        self.vault.inspect(&self.node, &reserve, finalized)
+    }
+}

@@ -1,0 +1,206 @@
+//! `tidewater signer`, `carrier` and `guardian`.
+
+use std::path::{Path, PathBuf};
+
+use chain::{Address, Node};
+use client::At;
+use vault::{Checked, Round, Vault};
+use wire::{GateView, KEYS};
+
+use super::rounds::{Role, Rounds};
+use super::{Gas, Place, read_wallet};
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::service::until_stopped;
+use crate::target::DeploymentFile;
+
+/// Report a vault's deposits to its ledger, and sign the ledger's withdrawals for the chain
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater signer --replica 0 --key signer.key --wallet chain.key --node http://127.0.0.1:8545")]
+pub struct Signer {
+    /// The seat of your own replica of the vault's ledger. No other is believed
+    #[arg(long, value_name = "SEAT", value_parser = seat())]
+    replica: u8,
+    /// The key file of one of the gate's signers
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The key file of one of the float's signers. It needs no gas
+    #[arg(long, value_name = "FILE")]
+    wallet: PathBuf,
+    /// Where to save how far it has checked the ledger against the chain [default: the key file, with .checked]
+    #[arg(long, value_name = "FILE")]
+    checked: Option<PathBuf>,
+    /// After a disagreement that operators have put right: if it has not checked past this cursor, take the ledger's word once
+    #[arg(long, value_name = "CURSOR")]
+    accept: Option<u64>,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Pay the gas for a vault's signed withdrawals. Anyone may: it needs no trust and keeps no state
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater carrier --wallet gas.key --node http://127.0.0.1:8545")]
+pub struct Carrier {
+    /// The key file of an account that has ether, and that nothing else uses
+    #[arg(long, value_name = "FILE")]
+    wallet: PathBuf,
+    /// As a spare: leave each payment to other carriers for this many blocks
+    #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
+    patience: u64,
+    #[command(flatten)]
+    gas: Gas,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Watch a vault's reserve, and cancel each request that its ledger does not account for
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  tidewater guardian --replica 0 --wallet guardian.key --node http://127.0.0.1:8545")]
+pub struct Guardian {
+    /// The key file of one of the vault's guardians. It needs ether, and nothing else may use it
+    #[arg(long, value_name = "FILE")]
+    wallet: PathBuf,
+    /// The seat of your own replica of the vault's ledger [default: believe its leader]
+    #[arg(long, value_name = "SEAT", value_parser = seat())]
+    replica: Option<u8>,
+    /// The most to pay for a unit of gas. A cancellation is small, and must not wait
+    #[arg(long, value_name = "GWEI", default_value_t = 5_000)]
+    gas_price_max: u32,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// Serve Prometheus metrics here, over plain HTTP
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<String>,
+    #[command(flatten)]
+    place: Place,
+    #[command(flatten)]
+    deployment: DeploymentFile,
+}
+
+fn seat() -> clap::builder::RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(..KEYS as i64)
+}
+
+impl Common {
+    /// The node may be down for now.
+    fn open(&self, replica: Option<u8>) -> Outcome<(Vault, Node, Rounds)> {
+        let client = self.deployment.connect()?;
+        let (vault, node) = (self.place.read_for(client.deployment())?, self.place.node()?);
+        let rounds = Rounds::new(client.ledger(vault.ledger)?, &vault, &node, replica);
+        Ok((vault, node, rounds))
+    }
+
+    async fn serve(&self, rounds: Rounds, role: impl Role) -> Outcome {
+        if let Some(address) = &self.metrics {
+            rounds.serve_metrics(address).await?;
+        }
+        until_stopped(rounds.run(role)).await
+    }
+}
+
+fn require_listed(address: Address, listed: &[Address], what: &str) -> Outcome {
+    let why = || format!("{address} is not one of the {what} in the vault's file");
+    if listed.contains(&address) { Ok(()) } else { Err(Failure::bad_input("bad_config", why())) }
+}
+
+/// A signer that saves its progress.
+pub struct Saving {
+    signer: vault::Signer,
+    vault: Vault,
+    file: PathBuf,
+    accept: Option<u64>,
+}
+
+impl Saving {
+    pub fn new(mut signer: vault::Signer, vault: Vault, file: &Path) -> Outcome<Self> {
+        if file.exists() {
+            let text = cluster::files::read_config(file)?;
+            let saved: Checked = serde_json::from_str(&text).map_err(cluster::files::bad_config(file))?;
+            signer.checked = Some(saved).filter(|it| it.reserve == vault.reserve);
+        }
+        Ok(Self { signer, vault, file: file.to_owned(), accept: None })
+    }
+}
+
+impl Role for Saving {
+    const NAME: &str = "signer";
+
+    fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
+        let (Some(At { at, value: gate }), before) = (gate, self.signer.checked) else {
+            return Round::default();
+        };
+        let has_passed = |cursor| before.is_some_and(|it| it.cursor > cursor);
+        if self.accept.take().is_some_and(|it| !has_passed(it)) {
+            tracing::warn!(cursor = gate.progress.cursor, "taking the ledger's word up to here");
+            self.signer.checked = Some(Checked::accepting(&self.vault, gate));
+        }
+        let round = self.signer.round(gate, at.stamp);
+        if self.signer.checked != before {
+            let text = serde_json::json!(self.signer.checked).to_string();
+            if let Err(error) = cluster::files::write_over(&self.file, text.as_bytes()) {
+                tracing::warn!("a restart will be slow, since {} cannot be saved: {error}", self.file.display());
+            }
+        }
+        round
+    }
+}
+
+impl Role for vault::Carrier {
+    const NAME: &str = "carrier";
+
+    fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
+        let sent = gate.map_or(Ok(0), |it| self.round(&it.value));
+        if let Ok(count @ 1..) = sent {
+            tracing::info!(count, "sent payments");
+        }
+        Round { actions: vec![], problems: Vec::from_iter(sent.err()) }
+    }
+}
+
+impl Role for vault::Guardian {
+    const NAME: &str = "guardian";
+
+    fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
+        Round { actions: vec![], problems: self.round(gate.map(|it| &*it.value)) }
+    }
+}
+
+impl Signer {
+    pub async fn run(self, _: Output) -> Outcome {
+        let (key, wallet) = (cluster::keys::read(&self.key)?, read_wallet(&self.wallet)?);
+        let (vault, node, rounds) = self.common.open(Some(self.replica))?;
+        require_listed(wallet.address(), &vault.signers, "signers")?;
+        let file = self.checked.unwrap_or_else(|| self.key.with_extension("checked"));
+        let signer = vault::Signer::new(vault.clone(), node, key.public(), wallet);
+        let signer = Saving { accept: self.accept, ..Saving::new(signer, vault, &file)? };
+        self.common.serve(rounds.signed_by(key), signer).await
+    }
+}
+
+impl Carrier {
+    pub async fn run(self, _: Output) -> Outcome {
+        let (vault, node, rounds) = self.common.open(None)?;
+        let sender = self.gas.sender(read_wallet(&self.wallet)?, &node, vault.chain_id);
+        let rounds = rounds.paid_by(sender.address());
+        self.common.serve(rounds, vault::Carrier::new(vault, node, sender, self.patience)).await
+    }
+}
+
+impl Guardian {
+    pub async fn run(self, _: Output) -> Outcome {
+        let (vault, node, rounds) = self.common.open(self.replica)?;
+        let gas = Gas { gas_price_max: self.gas_price_max };
+        let sender = gas.sender(read_wallet(&self.wallet)?, &node, vault.chain_id);
+        require_listed(sender.address(), &vault.guardians, "guardians")?;
+        let rounds = rounds.paid_by(sender.address());
+        self.common.serve(rounds, vault::Guardian::new(vault, node, sender)).await
+    }
+}
