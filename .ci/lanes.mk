@@ -7,14 +7,14 @@ rust: tests tools
 
 # Clusters run on real timers. So none starts before the last compiler has ended, and they take turns.
 COMPILED := tools tests release clippy released planted_build
-rust_clusters python aged_python typescript interfaces: $(COMPILED)
+rust_clusters python aged_python typescript interfaces anvil: $(COMPILED)
 aged_rust planted: rust_clusters
 rolling: aged_rust
 checker: typescript
 drills: python aged_python
 
 LANES := $(COMPILED) lint rust rust_clusters python aged_python typescript interfaces aged_rust \
-  rolling planted checker drills
+  rolling planted checker drills anvil
 .DEFAULT_GOAL := all
 .PHONY: all $(LANES)
 all: $(LANES)

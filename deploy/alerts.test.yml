@@ -528,3 +528,24 @@ tests:
         eval_time: 40s
         exp_samples:
           - { labels: '{alertname="TidewaterReserveShort", asset="SALT"}', value: 1 }
+
+  - name: a vault's passing problem is no alert, and a disagreement or a silent signer is
+    interval: 5s
+    input_series:
+      - series: tidewater_vault_problem{ledger="saltmarsh", instance="a", code="node_behind"}
+        values: 1x40
+      - series: tidewater_vault_problem{ledger="saltmarsh", instance="b", code="disagreement"}
+        values: _x10 1x30
+      - series: tidewater_gate_signers_silent{ledger="saltmarsh", instance="c"}
+        values: 0x20 1x20
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 90s
+        exp_samples: []
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 150s
+        exp_samples:
+          - labels: ALERTS{alertname="TidewaterVaultInDanger", alertstate="firing", code="disagreement", instance="b", ledger="saltmarsh", severity="critical"}
+            value: 1
+          - labels: ALERTS{alertname="TidewaterSignerSilent", alertstate="firing", ledger="saltmarsh", severity="warning"}
+            value: 1

@@ -111,6 +111,38 @@ groups:
         annotations:
           summary: "The reserve of {{ $labels.asset }} on {{ $labels.ledger }} is under what is owed"
           action: "Its redemptions have stopped. Find the cause, and tell the venue's operators."
+      - alert: TidewaterSignerSilent
+        expr: min by (ledger) (tidewater_gate_signers_silent unless on (instance) tidewater_block_age_seconds > 5) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} signers of the gate of {{ $labels.ledger }} have gone silent"
+          action: "`tidewater doctor` names them. With two of five silent, a vault pays no withdrawals."
+      - alert: TidewaterVaultInDanger
+        expr: tidewater_vault_problem{code=~"disagreement|unknown_request|vault_unsound|reserve_short"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found {{ $labels.code }} in the vault of {{ $labels.ledger }}"
+          action: "Read its log, and run `tidewater vault show`. If keys may be stolen, run `tidewater vault stop`."
+      - alert: TidewaterVaultServerFailing
+        expr: up{job="tidewater-vault"} == 0 or tidewater_vault_round_age_seconds > 300 or max without (code) (tidewater_vault_problem)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not serving the vault of {{ $labels.ledger }}"
+          action: "Read its log, and check its node and its replica. Without a guardian, nobody cancels a theft."
+      - alert: TidewaterVaultStalled
+        expr: max by (ledger) (tidewater_vault_cursor_age_seconds) > 3600 or max by (ledger) (tidewater_vault_slot_age_seconds) > 3600
+        labels: { severity: critical }
+        annotations:
+          summary: "The deposits or withdrawals of {{ $labels.ledger }} have waited for an hour"
+          action: "`tidewater gate show` counts the reports and signatures. Check the chain's finality, and the carrier's ether and gas price."
+      - alert: TidewaterVaultGasLow
+        expr: tidewater_vault_ether < 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has only {{ $value }} ether for gas"
+          action: "Send ether to its wallet."
       - alert: TidewaterBacklogGrowing
         expr: min by (ledger, peer) (tidewater_link_backlog unless on (instance) tidewater_block_age_seconds > 5) > 500000
         for: 1m

@@ -22,6 +22,10 @@ scrape_configs:
     static_configs:
       - labels: { ledger: tidewater }
         targets: [venue-standby:7102]
+  - job_name: tidewater-vault
+    static_configs:
+      - labels: { ledger: saltmarsh }
+        targets: [signer-0:7122, carrier-0:7122, guardian-0:7122]
   - job_name: tidewater-gateway
     scheme: https
     static_configs:

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use certified::{CertifiedState, Fault, StateProof};
+use certified::{CertifiedState, Fault, GateTotals, StateProof, Totals};
 use wire::stream::Selection;
 use wire::{COLLATERAL_LEDGERS_MAX, LedgerId, Payload};
 
@@ -49,6 +49,14 @@ impl Statement {
         let Some(place) = ledger.index().checked_sub(1) else { return vec![&self.venue.certified] };
         let Some(Some(home)) = self.homes.get(place) else { return vec![] };
         [&home.before.certified].into_iter().chain(&home.after).collect()
+    }
+
+    /// What the gate of `ledger` owes in its latest state here. Verify the statement first.
+    pub fn gate_of(&self, ledger: LedgerId) -> Option<&GateTotals> {
+        match &self.states_of(ledger).pop()?.state.totals {
+            Totals::Gated(_, gate) => Some(gate),
+            _ => None,
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

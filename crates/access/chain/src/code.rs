@@ -14,16 +14,21 @@ pub enum Code {
 
 impl Code {
     /// The makers' npm packages that hold them.
-    pub const PACKAGES: &str = "@safe-global/safe-smart-account@1.5.0 @openzeppelin/contracts@5.7.0";
+    pub const PACKAGES: &str =
+        "@safe-global/safe-smart-account@1.5.0 @openzeppelin/contracts@5.7.0";
 
     /// Its file in a `node_modules` that has [`Self::PACKAGES`].
     pub fn artifact(self) -> String {
         let safe = "@safe-global/safe-smart-account/build/artifacts/contracts";
         match self {
             Self::Safe => format!("{safe}/SafeL2.sol/SafeL2.json"),
-            Self::SafeFactory => format!("{safe}/proxies/SafeProxyFactory.sol/SafeProxyFactory.json"),
+            Self::SafeFactory => {
+                format!("{safe}/proxies/SafeProxyFactory.sol/SafeProxyFactory.json")
+            }
             Self::SafeProxy => format!("{safe}/proxies/SafeProxy.sol/SafeProxy.json"),
-            Self::AccessManager => "@openzeppelin/contracts/build/contracts/AccessManager.json".into(),
+            Self::AccessManager => {
+                "@openzeppelin/contracts/build/contracts/AccessManager.json".into()
+            }
         }
     }
 

@@ -52,10 +52,16 @@ pub struct Executed {
 pub struct Receipt {
     pub transaction_hash: B256,
     pub block_number: U64,
-    pub status: U64,
+    status: U64,
     pub gas_used: U64,
     pub contract_address: Option<Address>,
     pub logs: Vec<Log>,
+}
+
+impl Receipt {
+    pub fn succeeded(&self) -> bool {
+        !self.status.is_zero()
+    }
 }
 
 struct Http(Agent, Uri);
@@ -67,8 +73,9 @@ impl Transport for Http {
         let unreachable = |error: ureq::Error| Error::Unreachable(error.to_string());
         let mut answer = post.send(request.to_string()).map_err(unreachable)?;
         let body = answer.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec();
-        serde_json::from_slice(&body.map_err(unreachable)?)
-            .map_err(|_| Error::Unreachable(format!("it answered {} with no JSON", answer.status())))
+        serde_json::from_slice(&body.map_err(unreachable)?).map_err(|_| {
+            Error::Unreachable(format!("it answered {} with no JSON", answer.status()))
+        })
     }
 }
 
@@ -197,6 +204,11 @@ impl Node {
         returned.and_then(|it| C::abi_decode_returns(&it).ok()).ok_or_else(|| {
             Error::BadAnswer(format!("{contract} has no {} in block {}", C::SIGNATURE, at.number))
         })
+    }
+
+    /// `None` while no block has the transaction.
+    pub fn receipt(&self, hash: B256) -> Result<Option<Receipt>> {
+        self.ask("eth_getTransactionReceipt", json!([hash]))
     }
 
     pub fn code_hash(&self, contract: Address, at: &Head) -> Result<B256> {

@@ -65,7 +65,8 @@ impl Sender {
     fn transact(&self, to: Option<Address>, data: &Bytes) -> Result<Receipt> {
         let trial = json!([{ "from": self.address(), "to": to, "data": data }]);
         let gas = self.node.ask::<U64>("eth_estimateGas", trial)?.to::<u64>().saturating_mul(5) / 4;
-        let (nonce, fees) = (self.node.nonce(self.address(), None)?, self.fees(&self.node.latest()?)?);
+        let (nonce, fees) =
+            (self.node.nonce(self.address(), None)?, self.fees(&self.node.latest()?)?);
         let signed = self.sign(nonce, to, data, gas, fees);
         let (hash, deadline) = (keccak256(&signed), Instant::now() + INCLUSION_WAIT);
         let mut is_sent = match self.send(&signed) {
@@ -73,8 +74,8 @@ impl Sender {
             sent => sent.is_ok(),
         };
         while Instant::now() < deadline {
-            match self.node.ask::<Option<Receipt>>("eth_getTransactionReceipt", json!([hash])) {
-                Ok(Some(it)) if it.status == U64::from(1) => return Ok(it),
+            match self.node.receipt(hash) {
+                Ok(Some(it)) if it.succeeded() => return Ok(it),
                 Ok(Some(_)) => return Err(Error::Reverted(format!("transaction {hash} failed"))),
                 _ => is_sent = is_sent || self.send(&signed).is_ok(),
             }
@@ -95,7 +96,9 @@ impl Sender {
         for (nonce, call) in (first..).zip(calls) {
             let fees = match self.sent.get(&nonce) {
                 None => usual,
-                Some(it) if it.call == *call && latest.number.abs_diff(it.block) < RESEND_BLOCKS => {
+                Some(it)
+                    if it.call == *call && latest.number.abs_diff(it.block) < RESEND_BLOCKS =>
+                {
                     continue;
                 }
                 // Nodes replace a transaction only for a tenth more.

@@ -1,6 +1,7 @@
 //! What the vault holds, and how that compares with what its ledger owes.
 
 use alloy_primitives::address;
+use certified::GateTotals;
 use chain::abi::Token::{balanceOfCall, transferCall};
 use chain::{Address, B256, Call, Head, Node, U256};
 use serde::Serialize;
@@ -10,6 +11,9 @@ use crate::{Error, Result, Token, Vault};
 
 /// Where a trial transfer goes: "tidewater: any payee" in ASCII, which no token's rules single out.
 const ANY_PAYEE: Address = address!("7469646577617465723a20616e79207061796565");
+
+/// Ethereum finalizes 32 blocks at a time, and signers get four such turns to report them.
+const UNREAD_MAX: u64 = 128;
 
 /// Tokens that their issuer has frozen count as none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -28,6 +32,8 @@ pub struct Backing {
     /// In seconds since 1970.
     pub time: u64,
     pub finalized: u64,
+    /// Whether the gate keeps up with the chain. Thieves with the signers' keys would stop reporting.
+    pub is_current: bool,
     pub assets: Vec<AssetBacking>,
 }
 
@@ -54,7 +60,13 @@ impl Token {
     }
 
     /// Some tokens fail by returning false, and some succeed by returning nothing.
-    pub(crate) fn allows(&self, node: &Node, from: Address, call: &Call, at: &Head) -> Result<bool> {
+    pub(crate) fn allows(
+        &self,
+        node: &Node,
+        from: Address,
+        call: &Call,
+        at: &Head,
+    ) -> Result<bool> {
         let returned = node.attempt(from, call, at)?;
         Ok(returned.is_some_and(|it| it.is_empty() || it.iter().any(|byte| *byte != 0)))
     }
@@ -77,20 +89,33 @@ impl Vault {
     }
 
     /// It trusts the ledger only for what is owed.
-    pub fn backing(&self, node: &Node, gate: &GateView) -> Result<Backing> {
-        self.check_gate(gate)?;
+    pub fn backing(&self, node: &Node, gate: &GateTotals) -> Result<Backing> {
         let head = self.confirm_whole(node, gate)?;
-        let compare = |token: &Token| {
-            let (asset, balances) = (token.asset, self.balances(node, token, &head)?);
-            let owed = books(gate, asset).owed;
+        let compare = |&(asset, owed): &(AssetId, Amount)| {
+            let balances = match self.token(asset)? {
+                token if token.since <= head.number => self.balances(node, token, &head)?,
+                _ => Balances::default(),
+            };
             Ok(AssetBacking { asset, owed, balances, short: owed - owed.min(balances.held) })
         };
-        let assets = self.tokens_at(head.number).into_iter().map(compare).collect::<Result<_>>()?;
-        let finalized = node.finalized()?.number;
-        Ok(Backing { block: head.number, hash: head.hash(), time: head.timestamp, finalized, assets })
+        let (block, finalized) = (head.number, node.finalized()?.number);
+        Ok(Backing {
+            block,
+            hash: head.hash(),
+            time: head.timestamp,
+            finalized,
+            is_current: finalized <= block + self.stride + UNREAD_MAX,
+            assets: gate.owed.iter().map(compare).collect::<Result<_>>()?,
+        })
     }
 
-    pub(crate) fn require_held(&self, node: &Node, asset: AssetId, owed: Amount, at: &Head) -> Result<()> {
+    pub(crate) fn require_held(
+        &self,
+        node: &Node,
+        asset: AssetId,
+        owed: Amount,
+        at: &Head,
+    ) -> Result<()> {
         match self.balances(node, self.token(asset)?, at)?.held {
             held if held < owed => Err(Error::Short { asset, short: owed - held }),
             _ => Ok(()),

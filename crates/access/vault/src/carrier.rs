@@ -31,10 +31,11 @@ impl Carrier {
     /// Returns how many transactions it sent.
     pub fn round(&mut self, gate: &GateView) -> Result<usize> {
         let (vault, node) = (&self.vault, &self.node);
-        if gate.slots.is_empty() || !vault.is_whole(gate) {
+        if gate.slots.is_empty() || !vault.is_whole(&gate.into()) {
             return Ok(0);
         }
-        let float = Float::read(vault, node, gate, &vault.confirm_whole(node, gate)?)?;
+        vault.check_gate(gate)?;
+        let float = Float::read(vault, node, gate, &vault.confirm_whole(node, &gate.into())?)?;
         let latest = node.latest()?;
         // What the old float paid now would go unreported.
         if float.address != vault.float_at(latest.number + 1) {
@@ -46,27 +47,33 @@ impl Carrier {
 
         let mut calls = vec![];
         for slot in gate.slots.iter().filter(|it| float.nonce_of(it) >= next).take(IN_FLIGHT_MAX) {
-            let mut transaction = vault.transaction(float.address, &slot.purpose)?;
-            let digest = transaction.digest(vault.chain_id, float.address, float.nonce_of(slot));
-            let signatures = slot.endorsements.iter().filter_map(|it| {
-                let signed = recover(digest, &alloy_primitives::hex::decode(&it.signature).ok()?)?;
-                owners.contains(&signed.0).then_some(signed)
-            });
-            // The Safe takes them in order of address.
-            let signatures = BTreeMap::from_iter(signatures);
-            if signatures.len() < threshold {
-                break;
-            }
-            transaction.signatures = signatures.into_values().take(threshold).flatten().collect();
-            calls.push(Call::new(float.address, &transaction));
+            let signed = |purpose| {
+                let mut transaction = vault.transaction(float.address, purpose).ok()?;
+                let digest =
+                    transaction.digest(vault.chain_id, float.address, float.nonce_of(slot));
+                let signatures = slot.endorsements.iter().filter_map(|it| {
+                    let signed =
+                        recover(digest, &alloy_primitives::hex::decode(&it.signature).ok()?)?;
+                    owners.contains(&signed.0).then_some(signed)
+                });
+                // The Safe takes them in order of address.
+                let signatures = Vec::from_iter(BTreeMap::from_iter(signatures).into_values());
+                transaction.signatures = signatures.get(..threshold)?.concat().into();
+                Some(Call::new(float.address, &transaction))
+            };
+            // Signers who have not agreed to a change of owners sign for nothing instead.
             if changes_owners(&slot.purpose) {
+                calls.extend(signed(&slot.purpose).or_else(|| signed(&SlotPurpose::Empty)));
                 break;
             }
+            let Some(call) = signed(&slot.purpose) else { break };
+            calls.push(call);
         }
 
         let since = self.waiting.filter(|it| it.0 == next).map_or(latest.number, |it| it.1);
         self.waiting = (!calls.is_empty()).then_some((next, since));
-        let Some(first) = calls.first().filter(|_| latest.number.abs_diff(since) >= self.patience) else {
+        let Some(first) = calls.first().filter(|_| latest.number.abs_diff(since) >= self.patience)
+        else {
             return Ok(0);
         };
         if node.attempt(self.sender.address(), first, &latest)?.is_none() {

@@ -27,7 +27,11 @@ pub enum Step {
 }
 
 pub(crate) fn allow(target: Address) -> setTargetFunctionRoleCall {
-    setTargetFunctionRoleCall { target, selectors: vec![transferCall::SELECTOR.into()], role: PAYER }
+    setTargetFunctionRoleCall {
+        target,
+        selectors: vec![transferCall::SELECTOR.into()],
+        role: PAYER,
+    }
 }
 
 impl Vault {
@@ -42,7 +46,11 @@ impl Vault {
         let mut changes = vec![];
         for token in self.tokens.iter().map(|it| it.address) {
             if !reserve.functions.contains_key(&(token, transferCall::SELECTOR)) {
-                changes.push((ADMIN, format!("let payers transfer {token}"), allow(token).abi_encode()));
+                changes.push((
+                    ADMIN,
+                    format!("let payers transfer {token}"),
+                    allow(token).abi_encode(),
+                ));
             }
         }
         for (&(role, account), &delay) in &wanted {
@@ -57,7 +65,8 @@ impl Vault {
             changes.push((role, format!("remove {account} as {}", name(role)), call));
         }
 
-        let admins = Vec::from_iter(reserve.members.keys().filter(|it| it.0 == ADMIN).map(|it| it.1));
+        let admins =
+            Vec::from_iter(reserve.members.keys().filter(|it| it.0 == ADMIN).map(|it| it.1));
         let step = |role, data: Vec<u8>| {
             let is_for_it = |id| admins.iter().any(|it| id == request_id(*it, self.reserve, &data));
             let ready = reserve.requests().find(|it| is_for_it(it.id)).map(|it| it.ready);
@@ -65,12 +74,16 @@ impl Vault {
             match ready {
                 Some(ready) if at.timestamp < ready => Step::Wait(ready),
                 // The reserve itself makes a new payer wait.
-                None if role != PAYER => {
-                    Step::Announce(Call::new(target, &scheduleCall { target, data, when: Default::default() }))
-                }
+                None if role != PAYER => Step::Announce(Call::new(
+                    target,
+                    &scheduleCall { target, data, when: Default::default() },
+                )),
                 _ => Step::Make(Call { to: target, data }),
             }
         };
-        changes.into_iter().map(|(role, purpose, data)| Change { purpose, step: step(role, data) }).collect()
+        changes
+            .into_iter()
+            .map(|(role, purpose, data)| Change { purpose, step: step(role, data) })
+            .collect()
     }
 }

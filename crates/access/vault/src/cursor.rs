@@ -1,5 +1,6 @@
 //! What a gate's cursor and mark mean on a chain.
 
+use certified::GateTotals;
 use chain::{B256, Head, Node};
 use wire::{GATE_POSITION_MAX, GateView};
 
@@ -32,8 +33,8 @@ impl Cursor {
 }
 
 /// A mark's hash of the last block that was read, and its fingerprint of the vault.
-fn parse_mark(gate: &GateView) -> Option<(B256, B256)> {
-    let (hash, fingerprint) = gate.progress.mark.split_once(' ')?;
+fn parse_mark(gate: &GateTotals) -> Option<(B256, B256)> {
+    let (hash, fingerprint) = gate.mark.split_once(' ')?;
     hash.parse().ok().zip(fingerprint.parse().ok())
 }
 
@@ -41,7 +42,12 @@ impl Vault {
     /// A new gate's cursor is 0, which means the vault's start.
     pub(crate) fn cursor(&self, position: u64) -> Cursor {
         let item = (position % ITEMS_PER_BLOCK) as usize;
-        Cursor { block: position / ITEMS_PER_BLOCK, item }.max(Cursor { block: self.start, item: 0 })
+        Cursor { block: position / ITEMS_PER_BLOCK, item }
+            .max(Cursor { block: self.start, item: 0 })
+    }
+
+    pub fn has_read(&self, gate: &GateView, block: u64) -> bool {
+        self.cursor(gate.progress.cursor).block > block
     }
 
     pub(crate) fn mark(&self, head: &Head) -> String {
@@ -49,14 +55,14 @@ impl Vault {
     }
 
     /// The last block that the gate has read, if this node has finalized the very same.
-    pub(crate) fn confirm(&self, node: &Node, finalized: &Head, gate: &GateView) -> Result<Head> {
-        let read = self.cursor(gate.progress.cursor).last_block();
+    pub(crate) fn confirm(&self, node: &Node, finalized: &Head, gate: &GateTotals) -> Result<Head> {
+        let read = self.cursor(gate.cursor).last_block();
         if finalized.number < read {
             return Err(Error::NodeBehind { finalized: finalized.number, read });
         }
         let head = node.head(read)?;
         // A gate has no mark at first, or after operators have moved its cursor.
-        if gate.progress.mark.is_empty() {
+        if gate.mark.is_empty() {
             return Ok(head);
         }
         match parse_mark(gate) {
@@ -65,18 +71,19 @@ impl Vault {
             }
             Some((_, fingerprint)) if fingerprint == self.fingerprint(read) => Ok(head),
             _ => Err(Error::Disagreement(
-                "the gate's signers report other contracts or tokens than this vault's file has".into(),
+                "the gate's signers report other contracts or tokens than this vault's file has"
+                    .into(),
             )),
         }
     }
 
     /// Whether the gate has read all of its last block. Only then do its books and slots go by that block.
-    pub(crate) fn is_whole(&self, gate: &GateView) -> bool {
-        self.cursor(gate.progress.cursor).item == 0 && !gate.progress.mark.is_empty()
+    pub(crate) fn is_whole(&self, gate: &GateTotals) -> bool {
+        self.cursor(gate.cursor).item == 0 && !gate.mark.is_empty()
     }
 
     /// The last block that the gate has read, if that is whole and confirmed.
-    pub(crate) fn confirm_whole(&self, node: &Node, gate: &GateView) -> Result<Head> {
+    pub(crate) fn confirm_whole(&self, node: &Node, gate: &GateTotals) -> Result<Head> {
         let head = self.confirm(node, &node.finalized()?, gate)?;
         let unread = || Error::NotReady("the signers have yet to report a whole block".into());
         self.is_whole(gate).then_some(head).ok_or_else(unread)

@@ -27,19 +27,27 @@ impl Vault {
 
         self.inspect(node, &Reserve::read(self, node, &latest)?, &latest)?;
         // The gate's mark vouches for this file's contracts, and for its tokens up to that block.
-        self.confirm(node, &latest, gate)?;
+        self.confirm(node, &latest, &gate.into())?;
         let read = Cursor::last_block(self.cursor(gate.progress.cursor));
         if gate.progress.mark.is_empty() || read < token.since {
             return Err(Error::NotReady("the gate's signers have yet to report this token".into()));
         }
         if let short @ Amount(1..) = books.short() {
-            tracing::warn!("the reserve is {short} short, and nothing is withdrawn until that is covered");
+            tracing::warn!(
+                "the reserve is {short} short, and nothing is withdrawn until that is covered"
+            );
         }
         Ok(token.transfer(self.reserve, amount).with_memo(&owner.0))
     }
 
     /// Refuses a deposit that would fail, since some tokens let its transaction succeed all the same.
-    pub fn check_depositor(&self, node: &Node, from: Address, asset: AssetId, deposit: &Call) -> Result<()> {
+    pub fn check_depositor(
+        &self,
+        node: &Node,
+        from: Address,
+        asset: AssetId,
+        deposit: &Call,
+    ) -> Result<()> {
         let (token, latest) = (self.token(asset)?, node.latest()?);
         let has = token.amount_floor(token.balance(node, from, &latest)?);
         let cause = format_args!("the token refuses this transfer from {from}, which has {has}");

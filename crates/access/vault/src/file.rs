@@ -141,11 +141,13 @@ impl Vault {
                 "{address} needs from {DECIMALS_MIN} to {DECIMALS_MAX} decimals, and not {decimals}"
             );
             require((DECIMALS_MIN..=DECIMALS_MAX).contains(decimals), cause)?;
-            let cause = format_args!("the float of {address} must be from 0.000002 to {}", Amount::MAX);
+            let cause =
+                format_args!("the float of {address} must be from 0.000002 to {}", Amount::MAX);
             require((Amount(2)..=Amount::MAX).contains(float), cause)?;
         }
         let later = self.later_floats.iter().map(|it| it.since);
-        let is_in_order = [self.start].into_iter().chain(later).is_sorted_by(|one, next| one < next);
+        let is_in_order =
+            [self.start].into_iter().chain(later).is_sorted_by(|one, next| one < next);
         require(is_in_order, "each float must start after the one before")?;
         let blocks = self.tokens.iter().map(|it| it.since).chain([self.start]);
         let mut blocks = blocks.chain(self.later_floats.iter().map(|it| it.since));

@@ -61,7 +61,12 @@ impl Guardian {
             };
             let mut count = self.doubts.get(&request.id).copied().unwrap_or(DOUBTS_MAX);
             match gate.filter(|it| !it.progress.phase.is_recovering()).map(|gate| {
-                self.account_for(gate, token, requested(&self.vault, &reserve, float, token), &latest)
+                self.account_for(
+                    gate,
+                    token,
+                    requested(&self.vault, &reserve, float, token),
+                    &latest,
+                )
             }) {
                 Some(Ok(true)) => count = 0,
                 Some(Ok(false) | Err(Error::Short { .. } | Error::Disagreement(_))) => {
@@ -104,10 +109,16 @@ impl Guardian {
     }
 
     /// Whether the float would have at most twice its target to spare, and the vault has all that is owed.
-    fn account_for(&self, gate: &GateView, token: &Token, requested: i128, latest: &Head) -> Result<bool> {
+    fn account_for(
+        &self,
+        gate: &GateView,
+        token: &Token,
+        requested: i128,
+        latest: &Head,
+    ) -> Result<bool> {
         let (vault, node, asset) = (&self.vault, &self.node, token.asset);
         let books = books(gate, asset);
-        vault.require_held(node, asset, books.owed, &vault.confirm_whole(node, gate)?)?;
+        vault.require_held(node, asset, books.owed, &vault.confirm_whole(node, &gate.into())?)?;
         // Thieves would stop reporting, so look at the present too.
         let issued = gate.slots.iter().filter_map(|it| it.purpose.redemption());
         let issued: Amount = issued.filter(|it| it.asset == asset).map(|it| it.amount).sum();

@@ -90,7 +90,8 @@ impl Vault {
             }
         }
         for token in self.tokens_at(at.number).iter().map(|it| it.address) {
-            if !reserve.functions.contains_key(&transfer(token)) || reserve.closed.contains(&token) {
+            if !reserve.functions.contains_key(&transfer(token)) || reserve.closed.contains(&token)
+            {
                 faults.push(format!("the reserve cannot pay {token}"));
             }
         }
@@ -98,7 +99,8 @@ impl Vault {
             || reserve.guardians != [(PAYER, GUARDIAN)].into()
             || reserve.grant_delays.get(&PAYER).map(|it| it.0) != Some(seconds(NOTICE))
         {
-            faults.push("the rules for adding payers or cancelling requests have changed".to_owned());
+            faults
+                .push("the rules for adding payers or cancelling requests have changed".to_owned());
         }
         faults
     }

@@ -100,8 +100,14 @@ impl<'a> Reader<'a> {
                 continue;
             } else if let Ok(it) = SafeMultiSigTransaction::decode_log_data(log) {
                 running.push(self.entries.len());
-                let (redemption, reference) = (self.vault.redemption_in(&it, self.number), reference());
-                self.entries.push(Entry::Used { redemption, has_moved: false, succeeded: false, reference });
+                let (redemption, reference) =
+                    (self.vault.redemption_in(&it, self.number), reference());
+                self.entries.push(Entry::Used {
+                    redemption,
+                    has_moved: false,
+                    succeeded: false,
+                    reference,
+                });
             } else if ExecutionFailure::decode_log_data(log).is_ok() {
                 running.pop();
             } else if ExecutionSuccess::decode_log_data(log).is_ok()
@@ -137,7 +143,13 @@ impl<'a> Reader<'a> {
                 let memo = transaction.input.strip_prefix(&call.data[..]);
                 let memo = memo.filter(|_| transaction.to == Some(call.to));
                 let owner = memo.and_then(|it| it.try_into().ok()).map(Key);
-                self.entries.push(Entry::Deposit { token, raw: value, from, owner, reference: reference() });
+                self.entries.push(Entry::Deposit {
+                    token,
+                    raw: value,
+                    from,
+                    owner,
+                    reference: reference(),
+                });
             }
             _ => {}
         }

@@ -15,10 +15,20 @@ use crate::{Balances, Reserve, Result, Token, Vault};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Maintenance {
-    RequestRefill { asset: AssetId, amount: Amount },
-    CollectRefill { asset: AssetId, amount: Amount },
+    RequestRefill {
+        asset: AssetId,
+        amount: Amount,
+    },
+    CollectRefill {
+        asset: AssetId,
+        amount: Amount,
+    },
     /// A Safe keeps its owners in a linked list, so it needs the one before.
-    ReplaceSigner { previous: Address, old: Address, next: Address },
+    ReplaceSigner {
+        previous: Address,
+        old: Address,
+        next: Address,
+    },
 }
 
 impl fmt::Display for Maintenance {
@@ -36,12 +46,14 @@ impl fmt::Display for Maintenance {
 impl Maintenance {
     pub fn parse(text: &str) -> Option<Self> {
         Some(match Vec::from_iter(text.split(' '))[..] {
-            ["request-refill", asset, amount] => {
-                Self::RequestRefill { asset: AssetId(asset.parse().ok()?), amount: amount.parse().ok()? }
-            }
-            ["collect-refill", asset, amount] => {
-                Self::CollectRefill { asset: AssetId(asset.parse().ok()?), amount: amount.parse().ok()? }
-            }
+            ["request-refill", asset, amount] => Self::RequestRefill {
+                asset: AssetId(asset.parse().ok()?),
+                amount: amount.parse().ok()?,
+            },
+            ["collect-refill", asset, amount] => Self::CollectRefill {
+                asset: AssetId(asset.parse().ok()?),
+                amount: amount.parse().ok()?,
+            },
             ["replace-signer", old, next, previous] => {
                 let [old, next, previous] = [old, next, previous].map(|it| it.parse().ok());
                 Self::ReplaceSigner { previous: previous?, old: old?, next: next? }
@@ -66,7 +78,8 @@ impl Maintenance {
         let refill = |asset, amount| Some(vault.token(asset).ok()?.transfer(float, amount));
         Some(match self {
             Self::RequestRefill { asset, amount } => {
-                let (Call { to: target, data }, when) = (refill(asset, amount)?, Default::default());
+                let (Call { to: target, data }, when) =
+                    (refill(asset, amount)?, Default::default());
                 Call::new(vault.reserve, &scheduleCall { target, data, when })
             }
             Self::CollectRefill { asset, amount } => {
@@ -133,7 +146,8 @@ pub(crate) fn due(
     let queued = gate.calls.iter().filter_map(|it| Maintenance::parse(it));
     let issued = gate.slots.iter().filter_map(|it| Maintenance::of(&it.purpose));
     let busy = Vec::from_iter(queued.chain(issued).map(Maintenance::asset));
-    if gate.progress.phase != GatePhase::Open || busy.len().max(gate.calls.len()) >= GATE_CALLS_MAX {
+    if gate.progress.phase != GatePhase::Open || busy.len().max(gate.calls.len()) >= GATE_CALLS_MAX
+    {
         return Ok(None);
     }
     let float = vault.float_at(at.number);

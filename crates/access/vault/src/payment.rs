@@ -4,9 +4,7 @@
 
 use chain::abi::Safe::{SafeMultiSigTransaction, execTransactionCall, nonceCall};
 use chain::{Address, Bytes, Call, Head, Node, U256};
-use wire::{
-    GateItem, GateReport, GateSlot, GateView, Redemption, SlotPurpose, Stamp,
-};
+use wire::{GateItem, GateReport, GateSlot, GateView, Redemption, SlotPurpose, Stamp};
 
 use crate::maintenance::Maintenance;
 use crate::{Error, Result, Vault};
@@ -81,7 +79,11 @@ impl Vault {
     }
 
     /// It has no signatures yet.
-    pub(crate) fn transaction(&self, float: Address, purpose: &SlotPurpose) -> Result<execTransactionCall> {
+    pub(crate) fn transaction(
+        &self,
+        float: Address,
+        purpose: &SlotPurpose,
+    ) -> Result<execTransactionCall> {
         let Call { to, data } = match purpose {
             SlotPurpose::Empty => NOTHING,
             SlotPurpose::Call { call } => {
@@ -109,7 +111,11 @@ impl Vault {
     }
 
     /// The redemption that the float set out to pay in `block`, if it ran exactly one's call.
-    pub(crate) fn redemption_in(&self, ran: &SafeMultiSigTransaction, block: u64) -> Option<Redemption> {
+    pub(crate) fn redemption_in(
+        &self,
+        ran: &SafeMultiSigTransaction,
+        block: u64,
+    ) -> Option<Redemption> {
         let (rest, length) = ran.data.split_last_chunk()?;
         let start = rest.len().checked_sub(u16::from_be_bytes(*length).into())?;
         let it: Redemption = borsh::from_slice(&rest[start..]).ok()?;

@@ -32,13 +32,15 @@ impl Signer {
                 return Err(Error::Disagreement(cause));
             }
             let left = block.items.get(cursor.item..).unwrap_or_default();
-            if left.is_empty() && cursor.item == 0 && !head.number.is_multiple_of(self.vault.stride) {
+            if left.is_empty() && cursor.item == 0 && !head.number.is_multiple_of(self.vault.stride)
+            {
                 (cursor, last) = (Cursor::after(head.number), head.hash());
                 continue;
             }
             let mut next_slot = gate.progress.next_slot;
             let items = numbered(&left[..left.len().min(ITEMS_MAX)], &mut next_slot);
-            let mut report = GateReport { items, mark: self.vault.mark(head), ..gate.next_report() };
+            let mut report =
+                GateReport { items, mark: self.vault.mark(head), ..gate.next_report() };
             if left.len() > ITEMS_MAX {
                 report.upto = Cursor { item: cursor.item + ITEMS_MAX, ..cursor }.position();
             } else {
@@ -75,7 +77,11 @@ impl Signer {
                 _ => 0,
             });
             let unpaid = Amount(settled.fold(books(gate, asset).unpaid.0, u64::saturating_sub));
-            report.reserves.push(GateReserve { asset, held: balances.held, payable: Some(balances.float) });
+            report.reserves.push(GateReserve {
+                asset,
+                held: balances.held,
+                payable: Some(balances.float),
+            });
             stocks.push(Stock { token, balances, unpaid });
         }
         self.reserve.advance(vault, node, head)?;

@@ -28,7 +28,8 @@ impl Contracts {
                 return Ok(code.simulated());
             }
             let path = modules.join(code.artifact());
-            let published = std::fs::read_to_string(&path).ok().and_then(|it| code.published_in(&it));
+            let published =
+                std::fs::read_to_string(&path).ok().and_then(|it| code.published_in(&it));
             published.ok_or_else(|| {
                 Error::Invalid(format!(
                     "{} is missing or is another version; run `npm install --ignore-scripts --legacy-peer-deps {}`",
@@ -37,7 +38,8 @@ impl Contracts {
                 ))
             })
         };
-        let [safe, factory, manager] = [Code::Safe, Code::SafeFactory, Code::AccessManager].map(read);
+        let [safe, factory, manager] =
+            [Code::Safe, Code::SafeFactory, Code::AccessManager].map(read);
         Ok(Self { safe: safe?, factory: factory?, manager: manager? })
     }
 }
@@ -54,7 +56,9 @@ impl Founding<'_> {
     pub fn vault(&self, plan: Vault) -> Result<Vault> {
         plan.check()?;
         let latest = self.node.latest()?;
-        plan.tokens.iter().try_for_each(|it| it.balance(self.node, plan.operators, &latest).map(drop))?;
+        plan.tokens
+            .iter()
+            .try_for_each(|it| it.balance(self.node, plan.operators, &latest).map(drop))?;
         let (float, founder) = (self.float(&plan)?, self.sender.address());
         let bytecode = [&self.contracts.manager[..], &founder.abi_encode()].concat();
         let (reserve, receipt) = self.sender.deploy(&bytecode.into())?;

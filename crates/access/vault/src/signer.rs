@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use chain::{Address, B256, Head, Node, Wallet};
 use serde::{Deserialize, Serialize};
 use wire::{
-    Action, AssetId, GATE_HEARTBEAT, GatePhase, GateReport, GateSlot, GateView, Hash, Key, Stamp,
+    Action, GATE_HEARTBEAT, GatePhase, GateReport, GateView, Hash, Key, SlotPurpose, Stamp,
 };
 
 use crate::balances::books;
@@ -43,14 +43,6 @@ pub struct Checked {
     pub cursor: u64,
     pub next_slot: u64,
     pub digest: Hash,
-}
-
-impl Checked {
-    /// Takes the gate's word for all that it has read so far.
-    pub fn accepting(vault: &Vault, gate: &GateView) -> Self {
-        let (cursor, next_slot) = (gate.progress.cursor, gate.progress.next_slot);
-        Self { reserve: vault.reserve, cursor, next_slot, digest: gate.digest }
-    }
 }
 
 #[derive(Debug, Default)]
@@ -98,6 +90,24 @@ impl Signer {
         round
     }
 
+    /// Ends a disagreement over deposits, or over which payments succeeded, by taking the gate's word.
+    pub fn accept(&mut self, gate: &GateView) -> Result<()> {
+        self.vault.confirm(&self.node, &self.node.finalized()?, &gate.into())?;
+        let end = self.vault.cursor(gate.progress.cursor);
+        let mut checked = self.catch_up(gate)?;
+        while self.vault.cursor(checked.cursor) < end {
+            checked = self.catch_up(gate)?;
+        }
+        // A payment that is signed for one nonce would otherwise be signed for another too.
+        if (self.vault.cursor(checked.cursor), checked.next_slot) != (end, gate.progress.next_slot)
+        {
+            let cause = "the gate has miscounted the float's transactions, so restore its ledger";
+            return Err(Error::Disagreement(cause.into()));
+        }
+        self.checked = Some(Checked { digest: gate.digest, ..checked });
+        Ok(())
+    }
+
     /// The last block that the gate has read, and the last that is final.
     fn begin(&self, gate: &GateView) -> Result<(Head, Head)> {
         let cause = format_args!("{} is not one of the gate's signers", self.key);
@@ -107,13 +117,23 @@ impl Signer {
             return Err(Error::NotReady("operators must confirm the restored gate's terms".into()));
         }
         let finalized = self.node.finalized()?;
-        let read = self.vault.confirm(&self.node, &finalized, gate)?;
+        let read = self.vault.confirm(&self.node, &finalized, &gate.into())?;
         self.require_opened(gate, &finalized).map(|()| (read, finalized))
     }
 
     /// Whether each deposit and payment that the gate has taken is the chain's. That is not known yet if
     /// this signer is catching up, or if a restore has taken the gate back.
     fn check(&mut self, gate: &GateView) -> Result<bool> {
+        let checked = self.catch_up(gate)?;
+        match self.vault.cursor(checked.cursor) == self.vault.cursor(gate.progress.cursor) {
+            true if checked.digest != gate.digest => Err(Error::Disagreement(
+                "the gate has taken other deposits or payments than the chain has".into(),
+            )),
+            is_level => Ok(is_level),
+        }
+    }
+
+    fn catch_up(&mut self, gate: &GateView) -> Result<Checked> {
         let (vault, digest, next_slot) = (&self.vault, Hash([0; 32]), gate.terms.first_slot);
         let first = Checked { reserve: vault.reserve, cursor: 0, next_slot, digest };
         let checked = self.checked.get_or_insert(first);
@@ -132,35 +152,45 @@ impl Signer {
             }
             checked.cursor = upto.position();
         }
-        match vault.cursor(checked.cursor) == end {
-            true if checked.digest != gate.digest => Err(Error::Disagreement(
-                "the gate has taken other deposits or payments than the chain has".into(),
-            )),
-            is_level => Ok(is_level),
-        }
+        Ok(*checked)
     }
 
-    fn endorse(&mut self, gate: &GateView, read: &Head, is_true: bool, round: &mut Round) -> Result<()> {
+    fn endorse(
+        &mut self,
+        gate: &GateView,
+        read: &Head,
+        is_true: bool,
+        round: &mut Round,
+    ) -> Result<()> {
         let mut earlier = std::mem::take(&mut self.signatures);
-        if gate.slots.is_empty() || !self.vault.is_whole(gate) {
+        if gate.slots.is_empty() || !self.vault.is_whole(&gate.into()) {
             return Ok(());
         }
         let float = Float::read(&self.vault, &self.node, gate, read)?;
         let mut solvent = BTreeMap::new();
         for slot in &gate.slots {
-            let transaction = self.vault.transaction(float.address, &slot.purpose)?;
-            let digest = transaction.digest(self.vault.chain_id, float.address, float.nonce_of(slot));
-            let signature = earlier.remove(&digest).unwrap_or_else(|| self.wallet.sign(digest).to_string());
+            let transaction = self.vault.transaction(float.address, self.agreed(&slot.purpose))?;
+            let digest =
+                transaction.digest(self.vault.chain_id, float.address, float.nonce_of(slot));
+            let signature =
+                earlier.remove(&digest).unwrap_or_else(|| self.wallet.sign(digest).to_string());
             self.signatures.insert(digest, signature.clone());
             let mut stored = slot.endorsements.iter().filter(|it| it.signer == self.key);
             if stored.any(|it| it.signature == signature) {
                 continue;
             }
             let mut is_solvent = |asset| {
-                let check = || self.vault.require_held(&self.node, asset, books(gate, asset).owed, read);
+                let check =
+                    || self.vault.require_held(&self.node, asset, books(gate, asset).owed, read);
                 *solvent.entry(asset).or_insert_with(|| round.note(check()).is_some())
             };
-            if self.approves(slot, is_true, &mut is_solvent) {
+            let is_approved = match (&slot.purpose, Maintenance::of(&slot.purpose)) {
+                (SlotPurpose::Pay { redemption }, _) => is_true && is_solvent(redemption.asset),
+                // A refill's tokens stay in the vault, and the guardians judge its amount.
+                (_, Some(refill)) if refill.asset().is_some() => is_true,
+                _ => true,
+            };
+            if is_approved {
                 let purpose = Box::new(slot.purpose.clone());
                 round.actions.push(Action::Endorse { slot: slot.slot, purpose, signature });
             }
@@ -168,17 +198,17 @@ impl Signer {
         Ok(())
     }
 
-    fn approves(&self, slot: &GateSlot, is_true: bool, mut is_solvent: impl FnMut(AssetId) -> bool) -> bool {
+    /// A change of signer that this one's file lacks is signed as nothing. A majority at the gate could
+    /// otherwise give itself the float.
+    fn agreed<'a>(&self, purpose: &'a SlotPurpose) -> &'a SlotPurpose {
         let signers = &self.vault.signers;
-        match (slot.purpose.redemption(), Maintenance::of(&slot.purpose)) {
-            (Some(redemption), _) => is_true && is_solvent(redemption.asset),
-            // Otherwise a majority at the gate could give itself the float.
-            (_, Some(Maintenance::ReplaceSigner { old, next, .. })) => {
-                signers.contains(&next) && !signers.contains(&old)
+        match Maintenance::of(purpose) {
+            Some(Maintenance::ReplaceSigner { old, next, .. })
+                if signers.contains(&old) || !signers.contains(&next) =>
+            {
+                &SlotPurpose::Empty
             }
-            // Its tokens stay in the vault, and the guardians judge its amount.
-            (_, Some(_)) => is_true,
-            (None, None) => true,
+            _ => purpose,
         }
     }
 }

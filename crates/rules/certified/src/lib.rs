@@ -8,6 +8,7 @@
 mod certificate;
 mod draft;
 mod fault;
+mod gate;
 mod numbers;
 mod pruned;
 pub mod records;
@@ -18,6 +19,7 @@ mod valuation;
 pub use certificate::{Authentic, CertifiedState, Lineage, StateProof};
 pub use draft::{Draft, Forest, Owner, Source};
 pub use fault::Fault;
+pub use gate::GateTotals;
 pub use pruned::{Record, read_tree};
 pub use state::*;
 pub use tree::Tree;

@@ -54,6 +54,8 @@ pub struct LinkEnd {
 pub enum Totals {
     Venue(VenueTotals),
     Collateral(Vec<AssetSupply>),
+    /// A collateral ledger that has a gate.
+    Gated(Vec<AssetSupply>, crate::GateTotals),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -131,7 +133,9 @@ impl State {
     }
 
     pub fn supplies(&self) -> Result<&[AssetSupply], Fault> {
-        let Totals::Collateral(supplies) = &self.totals else { return Err(Fault::Misaddressed) };
+        let (Totals::Collateral(supplies) | Totals::Gated(supplies, _)) = &self.totals else {
+            return Err(Fault::Misaddressed);
+        };
         Ok(supplies)
     }
 }

@@ -190,7 +190,11 @@ impl Rules for Collateral {
     }
 
     fn totals(&self) -> certified::Totals {
-        certified::Totals::Collateral(self.funds.supplies().map(records::supply).collect())
+        let supplies = self.funds.supplies().map(records::supply).collect();
+        match &self.gate {
+            None => certified::Totals::Collateral(supplies),
+            Some(gate) => certified::Totals::Gated(supplies, (&gate.view(&self.funds)).into()),
+        }
     }
 
     fn is_recovering(&self) -> bool {

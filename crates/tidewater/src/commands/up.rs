@@ -4,11 +4,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cluster::{Cluster, GatewayAddresses, Plan, Process, Site};
+use futures::future::OptionFuture;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use wire::Span;
 
 use super::oracle::set_price::are_reporters;
+use super::trader::names::held_asset;
+use super::vault::local::LocalVault;
+use super::vault::show::asset_name;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::service::until_stopped;
@@ -56,6 +60,9 @@ pub struct Up {
     /// Leave the books and the insurance fund empty
     #[arg(long)]
     no_maker: bool,
+    /// Back this asset with tokens in a vault on a simulated chain, from now on. It must have no units yet
+    #[arg(long, value_name = "ASSET")]
+    vault: Option<String>,
 }
 
 impl Up {
@@ -112,16 +119,37 @@ impl Up {
         cluster.start_core(self.relays.into())?;
         cluster.start(Process::Gateway(0))?;
         cluster.ready().await?;
+        let client = cluster.client();
+        let asset = OptionFuture::from(self.vault.as_ref().map(|it| held_asset(&client, it)));
+        let Some(vault) =
+            LocalVault::open(cluster.site(), &client, asset.await.transpose()?).await?
+        else {
+            return self.trade(cluster, &gateway, None, output).await;
+        };
+        tokio::try_join!(vault.run(), self.trade(cluster, &gateway, Some(&vault), output)).map(drop)
+    }
+
+    /// Opens the markets, and then keeps every process running.
+    async fn trade(
+        &mut self,
+        cluster: &Cluster,
+        gateway: &GatewayAddresses,
+        vault: Option<&LocalVault>,
+        output: Output,
+    ) -> Outcome {
         self.no_oracle = self.no_oracle || oracle_is_replaced(cluster).await?;
         if !self.no_oracle {
             cluster.start(Process::Oracle)?;
         }
+        // The maker mints what it needs of the first asset.
+        self.no_maker |= vault.is_some_and(|it| it.vault.token(wire::AssetId(0)).is_ok());
         if !self.no_maker {
             cluster.start(Process::Maker)?;
         }
         let _ = timeout(OPENING_WAIT, self.markets_open(cluster)).await;
         cluster.check()?;
-        self.announce(cluster, &gateway, output)?;
+        let _ = timeout(OPENING_WAIT, OptionFuture::from(vault.map(LocalVault::opened))).await;
+        self.announce(cluster, gateway, vault, output).await?;
         loop {
             sleep(WATCH_EVERY).await;
             if let Err(error) = cluster.rotate_logs() {
@@ -157,15 +185,34 @@ impl Up {
         Ok(())
     }
 
-    fn announce(&self, cluster: &Cluster, gateway: &GatewayAddresses, output: Output) -> Outcome {
+    async fn announce(
+        &self,
+        cluster: &Cluster,
+        gateway: &GatewayAddresses,
+        vault: Option<&LocalVault>,
+        output: Output,
+    ) -> Outcome {
         let site = cluster.site();
         let path = std::path::absolute(site.deployment_path())?.display().to_string();
         let names: Vec<_> = site.deployment().ledgers.iter().map(|it| it.name.as_str()).collect();
         let url = format!("http://{}", gateway.http);
-        let export = match self.data == Path::new(DEFAULT_FOLDER) {
+        let mut export = match self.data == Path::new(DEFAULT_FOLDER) {
             true => String::new(),
-            false => format!("  export TIDEWATER_DEPLOYMENT='{}'\n", path.replace('\'', r"'\''")),
+            false => format!("  export TIDEWATER_DEPLOYMENT={}\n", quoted(&path)),
         };
+        let mut data =
+            json!({ "deployment": path, "http": url, "stream": gateway.stream, "ledgers": names });
+        let (mut asset, mut fund) = ("SALT".to_owned(), "faucet SALT 10000".to_owned());
+        if let Some(vault) = vault {
+            let [file, wallet] =
+                [vault.file(), vault.wallet_file()].map(|it| it.display().to_string());
+            let node = vault.listen().await?;
+            export +=
+                &format!("  export TIDEWATER_VAULT={} TIDEWATER_NODE={node}\n", quoted(&file));
+            asset = asset_name(&site.deployment().names(), vault.vault.tokens[0].asset);
+            fund = format!("deposit {asset} 10000 --wallet {} --wait", quoted(&wallet));
+            data["vault"] = json!({ "file": file, "node": node, "wallet": wallet });
+        }
         let text = format!(
             "Tidewater is up, with five replicas each of {}.\n\n\
              Trading page            {url}/trade/\n\
@@ -174,18 +221,20 @@ impl Up {
              Deployment file         {path}\n\n\
              Open the trading page, or try it from another terminal in this folder:\n{export}  \
              tidewater keys new\n  \
-             tidewater faucet SALT 10000\n  \
-             tidewater lock SALT 10000\n  \
+             tidewater {fund}\n  \
+             tidewater lock {asset} 10000\n  \
              tidewater order buy BTC 0.1\n\n\
              Ctrl-C stops it.",
             names.join(", "),
             gateway.stream,
         );
-        output.show(
-            &json!({ "deployment": path, "http": url, "stream": gateway.stream, "ledgers": names }),
-            text,
-        )
+        output.show(&data, text)
     }
+}
+
+/// As one word for a shell.
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', r"'\''"))
 }
 
 /// Whether operators have chosen other reporters, which leaves this cluster's oracle nothing to do.

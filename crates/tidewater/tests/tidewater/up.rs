@@ -14,7 +14,7 @@ use crate::harness::*;
 use crate::shell::Shell;
 
 /// A running `up`, and what it announced.
-pub struct Up(Child, Value);
+pub struct Up(Child, pub Value);
 
 impl Up {
     pub async fn start(shell: &Shell, options: &str) -> Self {

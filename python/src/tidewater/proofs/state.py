@@ -96,12 +96,18 @@ class State:
         self.fund_value, self.is_ageing = 0, False
         self.supplies: dict[int, tuple[int, int]] = {}
         """What is locked of each asset, and what is in the pool."""
-        require(reader.flag() == (self.ledger != VENUE), "it has another kind of ledger's totals")
+        kind = reader.unsigned(1)
+        kinds = (0,) if self.ledger == VENUE else (1, 2)
+        require(kind in kinds, "it has another kind of ledger's totals")
         if self.ledger == VENUE:
             self._read_venues_totals(reader)
         else:
             rows = reader.each(lambda: [reader.unsigned(size) for size in (2, 8, 8, 8)])
             self.supplies = {asset: (locked, pool) for asset, _, locked, pool in rows}
+        if kind == 2:  # A gate's cursor, its mark, and what it owes.
+            reader.unsigned(8)
+            reader.counted()
+            reader.each(lambda: reader.take(10))
         self.roots = reader.each(lambda: reader.take(32))
         reader.take(32)
         self._hash = sha256(reader.since(start)).digest()

@@ -96,7 +96,10 @@ impl Run {
                 let earlier = manager.requests.insert(id, ready);
                 require(ready >= earliest && earlier.is_none_or(|it| it + REQUEST_LIFE <= time))?;
                 let ready = U48::saturating_from(ready);
-                self.emit(at, OperationScheduled { id, nonce: 0, ready, caller: from, target, data });
+                self.emit(
+                    at,
+                    OperationScheduled { id, nonce: 0, ready, caller: from, target, data },
+                );
             }
             Calls::execute(executeCall { target, data }) => {
                 self.authorise(at, from, target, &data)?;
@@ -106,7 +109,10 @@ impl Run {
                 let (id, manager) = (request_id(caller, target, &data), self.manager(at));
                 let role = manager.role_of_function(target, &data)?;
                 let roles = [ADMIN, manager.role(role).guardian];
-                require(from == caller || roles.iter().any(|it| manager.delay(*it, from, time).is_some()))?;
+                require(
+                    from == caller
+                        || roles.iter().any(|it| manager.delay(*it, from, time).is_some()),
+                )?;
                 manager.requests.remove(&id)?;
                 self.emit(at, OperationCanceled { id, nonce: 0 });
             }
@@ -122,7 +128,13 @@ impl Run {
     }
 
     /// Uses up the caller's request, if its role has a delay.
-    fn authorise(&mut self, at: Address, from: Address, target: Address, data: &[u8]) -> Option<()> {
+    fn authorise(
+        &mut self,
+        at: Address,
+        from: Address,
+        target: Address,
+        data: &[u8],
+    ) -> Option<()> {
         let (id, time, manager) = (request_id(from, target, data), self.time, self.manager(at));
         let role = manager.role_needed(at, target, data)?;
         if manager.delay(role, from, time)? > 0 {
@@ -148,7 +160,10 @@ impl Run {
             Calls::setGrantDelay(setGrantDelayCall { role, delay }) => {
                 let since = self.time + SETBACK;
                 self.manager(at).role(role).grant = Delay { seconds: delay, since };
-                self.emit(at, RoleGrantDelayChanged { role, delay, since: U48::saturating_from(since) });
+                self.emit(
+                    at,
+                    RoleGrantDelayChanged { role, delay, since: U48::saturating_from(since) },
+                );
             }
             Calls::setTargetFunctionRole(setTargetFunctionRoleCall { target, selectors, role }) => {
                 for selector in selectors {

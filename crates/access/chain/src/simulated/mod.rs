@@ -1,6 +1,7 @@
 //! A chain in memory, for local clusters and tests. It has real headers, signatures and receipts, but
 //! no EVM and no gas: its contracts are models, which tests hold to the published ones on anvil.
 
+mod file;
 mod manager;
 mod rpc;
 mod safe;
@@ -19,6 +20,7 @@ use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde_json::Value;
 
+use self::file::Line;
 use self::state::{Run, State};
 use crate::{GWEI, Head, Node, Transport};
 
@@ -45,6 +47,7 @@ struct Blocks {
     ahead: i64,
     /// Sets a block apart from the one that a reorg took out.
     reorgs: u64,
+    file: Option<std::fs::File>,
 }
 
 fn now() -> u64 {
@@ -68,12 +71,18 @@ impl Simulated {
             base_fee: GWEI as u64,
             ahead: 0,
             reorgs: 0,
+            file: None,
         })))
     }
 
     /// What deploys a [`TestToken`](crate::abi::TestToken), if the number of its decimals follows.
     pub fn token_bytecode() -> Bytes {
         Bytes::from_static(state::TOKEN)
+    }
+
+    /// Moves the clock that dates its blocks. No block is dated before its parent.
+    pub fn shift_clock(&self, seconds: i64) {
+        self.0.lock().ahead += seconds;
     }
 
     pub fn node(self: &Arc<Self>) -> Node {
@@ -103,20 +112,28 @@ impl Blocks {
     }
 
     /// Takes from the pool what pays the base fee and has no gap before its nonce.
-    fn mine(&mut self) {
+    fn mine(&mut self) -> std::io::Result<()> {
         let (mut state, mut taken) = (self.latest().state.clone(), vec![]);
         self.pool.retain(|&(sender, nonce), it| {
-            let is_next = nonce == state.nonce(sender) && it.max_fee_per_gas() >= self.base_fee.into();
+            let is_next =
+                nonce == state.nonce(sender) && it.max_fee_per_gas() >= self.base_fee.into();
             if is_next {
                 Arc::make_mut(&mut state).nonces.insert(sender, nonce + 1);
                 taken.push((sender, it.clone()));
             }
             !is_next
         });
-        self.append(self.next_time(), taken);
+        let line = Line {
+            number: self.all.len(),
+            timestamp: self.next_time(),
+            base_fee: self.base_fee,
+            reorgs: self.reorgs,
+            transactions: taken,
+        };
+        self.save(&line).map(|()| self.append(line))
     }
 
-    fn append(&mut self, timestamp: u64, taken: Vec<(Address, TxEnvelope)>) {
+    fn append(&mut self, Line { timestamp, base_fee, reorgs, transactions: taken, .. }: Line) {
         let mut state = self.latest().state.clone();
         let (mut transactions, mut receipts, mut created) = (vec![], vec![], vec![]);
         for (sender, it) in taken {
@@ -140,8 +157,8 @@ impl Blocks {
             transactions_root: calculate_transaction_root(&transactions),
             receipts_root: calculate_receipt_root(&receipts),
             logs_bloom: logs_bloom(receipts.iter().flat_map(|it| it.logs())),
-            base_fee_per_gas: Some(self.base_fee),
-            nonce: self.reorgs.into(),
+            base_fee_per_gas: Some(base_fee),
+            nonce: reorgs.into(),
             ..Header::default()
         });
         self.numbers.insert(head.hash(), self.all.len());

@@ -54,14 +54,21 @@ impl Blocks {
             "eth_getCode" => json!(self.block(second)?.state.code(parse(first)?)),
             "eth_getTransactionCount" => {
                 let sender = parse(first)?;
-                let waits = |nonce: &u64| second == "pending" && self.pool.contains_key(&(sender, *nonce));
-                json!((self.block(second)?.state.nonce(sender)..).find(|it| !waits(it)).map(U64::from))
+                let waits =
+                    |nonce: &u64| second == "pending" && self.pool.contains_key(&(sender, *nonce));
+                json!(
+                    (self.block(second)?.state.nonce(sender)..)
+                        .find(|it| !waits(it))
+                        .map(U64::from)
+                )
             }
             "eth_call" => {
                 let block = self.block(second)?;
                 json!(block.attempt(first, block.head.timestamp)?)
             }
-            "eth_estimateGas" => self.latest().attempt(first, self.next_time()).map(|_| quantity(0))?,
+            "eth_estimateGas" => {
+                self.latest().attempt(first, self.next_time()).map(|_| quantity(0))?
+            }
             "eth_sendRawTransaction" => json!(self.accept(&parse(first)?)?),
             "evm_snapshot" => quantity(self.all.len() as u64),
             _ => self.steer(method, first).map(|()| json!(true))?,
@@ -70,7 +77,10 @@ impl Blocks {
 
     fn steer(&mut self, method: &str, value: &Value) -> Answer<()> {
         match method {
-            "anvil_mine" => (0..number(value)?.min(MINED_AT_ONCE_MAX)).for_each(|_| self.mine()),
+            "anvil_mine" => {
+                let mut blocks = 0..number(value)?.min(MINED_AT_ONCE_MAX);
+                blocks.try_for_each(|_| self.mine()).map_err(|it| it.to_string())?;
+            }
             "anvil_setBalance" => {}
             "anvil_setNextBlockBaseFeePerGas" => self.base_fee = number(value)?,
             "evm_increaseTime" => self.ahead = self.ahead.saturating_add_unsigned(number(value)?),
@@ -127,7 +137,7 @@ impl Blocks {
         } else {
             self.pool.insert((sender, it.nonce()), it);
             if self.mines_at_once {
-                self.mine();
+                self.mine().map_err(|it| it.to_string())?;
             }
             return Ok(hash);
         };

@@ -5,12 +5,12 @@ use alloy_sol_types::{SolCall, SolInterface, SolValue};
 
 use super::Simulated;
 use super::state::{Run, require};
+use crate::abi::SAFE_SENTINEL;
 use crate::abi::Safe::{
     ExecutionFailure, ExecutionSuccess, SafeCalls, SafeMultiSigTransaction, execTransactionCall,
     setupCall,
 };
 use crate::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
-use crate::abi::SAFE_SENTINEL;
 use crate::{Code, recover};
 
 #[derive(Clone)]
@@ -56,11 +56,17 @@ impl Run {
         })
     }
 
-    fn execute_as_safe(&mut self, from: Address, at: Address, it: execTransactionCall) -> Option<bool> {
+    fn execute_as_safe(
+        &mut self,
+        from: Address,
+        at: Address,
+        it: execTransactionCall,
+    ) -> Option<bool> {
         let safe = self.state.safes.get_mut(&at)?;
         let digest = it.digest(Simulated::CHAIN_ID, at, safe.nonce);
         let signatures = it.signatures.get(..65 * safe.threshold)?.chunks(65);
-        let signers: Vec<_> = signatures.map(|it| Some(recover(digest, it)?.0)).collect::<Option<_>>()?;
+        let signers: Vec<_> =
+            signatures.map(|it| Some(recover(digest, it)?.0)).collect::<Option<_>>()?;
         require(signers.is_sorted_by(|one, next| one < next))?;
         require(signers.iter().all(|it| safe.owners.contains(it)))?;
         require(it.operation == 0 && it.value.is_zero() && it.gasPrice.is_zero())?;

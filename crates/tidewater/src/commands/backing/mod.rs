@@ -1,6 +1,7 @@
 //! `tidewater backing`, with `export` and `verify`.
 
 mod show;
+mod vaults;
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,8 @@ use serde_json::json;
 use wire::stream::Selection;
 use wire::{Deployment, Key, Span, Stamp};
 
+use self::vaults::Vaults;
+use super::vault::show::{describe, require_current, require_held};
 use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, print_aside};
@@ -25,12 +28,12 @@ use crate::target::{DeploymentFile, Target};
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 #[command(after_help = "\
-It exits with 3 if credit is not backed or the evidence is forged, and with 1 if a ledger cannot be
+It exits with 3 if credit is not backed, a vault is short or the evidence is forged, and with 1 if a ledger cannot be
 compared or winners are owed more than there is.
 
 Example:
   tidewater backing
-  tidewater backing --full
+  tidewater backing --full --vault vault.toml --node http://127.0.0.1:8545
   tidewater backing export today.backing --full
   tidewater backing verify today.backing --deployment deployment.toml")]
 pub struct Backing {
@@ -38,6 +41,8 @@ pub struct Backing {
     action: Option<Action>,
     #[command(flatten)]
     scope: Scope,
+    #[command(flatten)]
+    vaults: Vaults,
     #[command(flatten)]
     target: Target,
 }
@@ -91,13 +96,21 @@ struct Verify {
     #[arg(long, value_name = "DURATION")]
     age_max: Option<Span>,
     #[command(flatten)]
+    vaults: Vaults,
+    #[command(flatten)]
     deployment: DeploymentFile,
 }
 
 impl Backing {
     pub async fn run(self, output: Output) -> Outcome {
         match self.action {
-            None => conclude(&self.scope.check(&self.target).await?.report, output),
+            None => {
+                let Checked { statement, report, .. } = self.scope.check(&self.target).await?;
+                let deployment = self.target.deployment.read()?;
+                let vaults = self.vaults.compare(&statement, &deployment);
+                let current = vaults.iter().flatten().try_for_each(require_current);
+                conclude(&report, vaults, &deployment, output).and(current)
+            }
             Some(Action::Export(export)) => export.run(output).await,
             Some(Action::Verify(verify)) => verify.run(output),
         }
@@ -149,14 +162,14 @@ impl Export {
         cluster::files::write_new(&self.file, &bytes, 0o644)
             .map_err(|it| unusable(&self.file, it))?;
         print_aside(format_args!("Saved {} bytes in {}.", bytes.len(), self.file.display()));
-        conclude(&report, output)
+        conclude(&report, Ok(vec![]), &self.target.deployment.read()?, output)
     }
 
     fn fetch(&self, day: Date) -> Outcome<(Vec<u8>, Report)> {
         let deployment = &self.target.deployment;
         let file = self.api.connect(deployment)?.reader(&format!("/v1/backing/days/{day}"))?;
         let bytes = read_bounded(file)?;
-        let report = verify(&bytes, &deployment.read()?)?;
+        let report = verify(&bytes, &deployment.read()?)?.1;
         // The gateway chose the statement, and could give any day's.
         let next = day.tomorrow().map(|it| it.to_string()).unwrap_or_default();
         if !report.as_of.to_string().starts_with(&next) || report.form != backing::Form::Full {
@@ -172,7 +185,7 @@ impl Verify {
         let bytes = std::fs::File::open(&self.file).and_then(read_bounded);
         let bytes = bytes.map_err(|why| unusable(&self.file, why))?;
         let (deployment, began) = (self.deployment.read()?, Instant::now());
-        let report = verify(&bytes, &deployment)?;
+        let (statement, report) = verify(&bytes, &deployment)?;
         let milliseconds = began.elapsed().as_secs_f64() * 1e3;
         print_aside(format_args!("Checked {} bytes in {milliseconds:.2} ms.", bytes.len()));
         if let Some(limit) = self.age_max {
@@ -180,7 +193,7 @@ impl Verify {
                 |why| Failure::new("too_old", format!("the statement is genuine, but {why}"));
             certified::require_recent(report.as_of, now(), limit).map_err(too_old)?;
         }
-        conclude(&report, output)
+        conclude(&report, self.vaults.compare(&statement, &deployment), &deployment, output)
     }
 }
 
@@ -200,10 +213,12 @@ fn read_bounded(source: impl Read) -> std::io::Result<Vec<u8>> {
     }
 }
 
-fn verify(bytes: &[u8], deployment: &Deployment) -> Outcome<Report> {
+fn verify(bytes: &[u8], deployment: &Deployment) -> Outcome<(Statement, Report)> {
     match Statement::from_bytes(bytes) {
         Err(why) if !Statement::is_format_of(bytes) => Err(Failure::bad_input("malformed", why)),
-        read => read.and_then(|it| it.verify(deployment)).map_err(not_genuine),
+        read => read
+            .and_then(|it| it.verify(deployment).map(|report| (it, report)))
+            .map_err(not_genuine),
     }
 }
 
@@ -215,13 +230,24 @@ fn not_genuine(why: Fault) -> Failure {
 }
 
 /// Prints the report, and fails unless all is backed.
-fn conclude(report: &Report, output: Output) -> Outcome {
+fn conclude(
+    report: &Report,
+    vaults: Outcome<Vec<vault::Backing>>,
+    deployment: &Deployment,
+    output: Output,
+) -> Outcome {
     let age = Span::millis(now().since(report.as_of).0 / 1_000);
     let mut data = json!(report);
     data["age_ms"] = json!(age.0 / 1_000);
-    output.show(&data, show::report(report, age))?;
+    let (mut text, names) = (show::report(report, age), deployment.names());
+    if let Ok(vaults @ [_, ..]) = vaults.as_deref() {
+        data["vaults"] = json!(vaults);
+        vaults.iter().for_each(|it| text += &format!("\n\n{}", describe(&names, it)));
+    }
+    output.show(&data, text)?;
+    vaults.iter().flatten().try_for_each(|it| require_held(&names, it))?;
     match report.verdict {
-        Verdict::Backed => Ok(()),
+        Verdict::Backed => vaults.map(drop),
         Verdict::Deficit => {
             Err(Failure::new("deficit", "winners are owed more than can be collected"))
         }

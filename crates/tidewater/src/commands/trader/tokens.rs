@@ -1,9 +1,13 @@
 //! `deposit` and `withdraw`, which move ERC-20 tokens into and out of a vault.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use chain::Call;
+use chain::{B256, Call, Node};
+use client::Ledger;
 use serde_json::json;
+use tokio::time::sleep;
+use vault::Vault;
 use wire::{Amount, Key};
 
 use super::gate::{Redeem, read_gate};
@@ -12,6 +16,10 @@ use crate::commands::vault::{Gas, Place, read_wallet};
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, print_aside};
 use crate::target::Target;
+
+/// Four times as long as Ethereum takes.
+const FINALITY_WAIT: Duration = Duration::from_secs(3_600);
+const FINALITY_POLL: Duration = Duration::from_millis(500);
 
 /// Send ERC-20 tokens to a vault, for free units on its ledger once their block is final
 #[derive(clap::Args)]
@@ -30,6 +38,9 @@ pub struct Deposit {
     /// Who gets the units [default: your key]
     #[arg(long, value_name = "KEY")]
     account: Option<Key>,
+    /// Wait until the ledger has read the deposit, which on Ethereum takes about a quarter of an hour
+    #[arg(long, requires = "wallet")]
+    wait: bool,
     #[command(flatten)]
     owner: Owner,
     #[command(flatten)]
@@ -72,16 +83,41 @@ impl Deposit {
         };
         vault.check_depositor(&node, wallet.address(), asset.id, &call)?;
         let receipt = self.gas.sender(wallet, &node, vault.chain_id).run(&call)?;
-        let (hash, block) = (receipt.transaction_hash, receipt.block_number.to::<u64>());
+        let (hash, mut block) = (receipt.transaction_hash, receipt.block_number.to::<u64>());
+        let sent = format!("Sent {amount} {} in transaction {hash}.", asset.name);
+        let mut text = format!("{sent} It is credited once block {block} is final.");
+        if self.wait {
+            print_aside(&text);
+            let ledger = client.ledger(vault.ledger)?;
+            block =
+                wait_until_read(ledger, &vault, &node, hash).await.map_err(|it| it.after(true))?;
+            text = format!("{sent} {} has read it.", ledger.name());
+        }
         let data = json!({
             "asset": asset.id, "amount": amount, "account": owner, "transaction": hash, "block": block
         });
-        let text = format!(
-            "Sent {amount} {} in transaction {hash}. It is credited once block {block} is final.",
-            asset.name
-        );
         output.show(&data, text)
     }
+}
+
+/// Returns the transaction's block, which a reorg may have changed.
+async fn wait_until_read(ledger: &Ledger, vault: &Vault, node: &Node, hash: B256) -> Outcome<u64> {
+    let deadline = Instant::now() + FINALITY_WAIT;
+    while Instant::now() < deadline {
+        // The gate comes first, so that the receipt is of a block that was final by then.
+        if let (Ok(gate), Ok(Some(receipt))) = (read_gate(ledger).await, node.receipt(hash))
+            && vault.has_read(&gate, receipt.block_number.to())
+        {
+            let failed =
+                || chain::Error::Reverted(format!("transaction {hash} failed after a reorg"));
+            return Ok(receipt
+                .succeeded()
+                .then(|| receipt.block_number.to())
+                .ok_or_else(failed)?);
+        }
+        sleep(FINALITY_POLL).await;
+    }
+    Err(Failure::unknown("timeout", format!("transaction {hash} has not been read yet")))
 }
 
 impl Withdraw {

@@ -62,7 +62,9 @@ pub struct Create {
 
 /// Deploy a Safe in place of a float that was lost, and add it to the vault's file
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater vault new-float --since 21000000 --wallet founder.key")]
+#[command(
+    after_help = "Example:\n  tidewater vault new-float --since 21000000 --wallet founder.key"
+)]
 pub struct NewFloat {
     /// The block from which it counts. Every signer needs the new file before then
     #[arg(long, value_name = "BLOCK")]
@@ -116,7 +118,13 @@ impl Create {
         let vault = Founding { node: &node, sender: &sender, contracts: &contracts }.vault(plan)?;
         cluster::files::write_new(file, vault.to_toml().as_bytes(), 0o644).map_err(|error| {
             print_aside(vault.to_toml());
-            Failure::unknown("io", format!("the vault is deployed, so save the text above as {}: {error}", file.display()))
+            Failure::unknown(
+                "io",
+                format!(
+                    "the vault is deployed, so save the text above as {}: {error}",
+                    file.display()
+                ),
+            )
         })?;
         let Vault { reserve, float, threshold, .. } = vault;
         let text = format!(
@@ -130,7 +138,8 @@ impl Create {
 
     async fn plan(&self, client: &Client, node: &Node) -> Outcome<Vault> {
         require_once_each(&self.float).and(require_once_each(&self.decimals))?;
-        let mut named = self.float.iter().map(|it| &it.0).chain(self.decimals.iter().map(|it| &it.0));
+        let mut named =
+            self.float.iter().map(|it| &it.0).chain(self.decimals.iter().map(|it| &it.0));
         if let Some(name) = named.find(|it| value_of(&self.token, it).is_none()) {
             return Err(invalid(format!("give {name} a --token too")));
         }
@@ -175,15 +184,20 @@ impl NewFloat {
         trial.later_floats.push(LaterFloat { address: Address::ZERO, since });
         trial.check()?;
         let require_later = || match node.latest()?.number {
-            latest if since <= latest => Err(invalid(format!("--since must be past block {latest}"))),
+            latest if since <= latest => {
+                Err(invalid(format!("--since must be past block {latest}")))
+            }
             _ => Ok(()),
         };
         require_later()?;
-        let address = Founding { node: &node, sender: &sender, contracts: &contracts }.float(&vault)?;
+        let address =
+            Founding { node: &node, sender: &sender, contracts: &contracts }.float(&vault)?;
         require_later()?;
         vault.later_floats.push(LaterFloat { address, since });
         cluster::files::write_over(&self.place.file, vault.to_toml().as_bytes())?;
-        let text = format!("The float is {address} from block {since} on. Now run `tidewater vault apply`.");
+        let text = format!(
+            "The float is {address} from block {since} on. Now run `tidewater vault apply`."
+        );
         output.show(&json!({ "address": address, "since": since }), text)
     }
 }

@@ -1,6 +1,7 @@
 //! `tidewater vault`, and the options that every command about a vault shares.
 
 mod create;
+pub mod local;
 mod operate;
 pub mod roles;
 mod rounds;

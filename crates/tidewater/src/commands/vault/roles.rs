@@ -1,9 +1,10 @@
 //! `tidewater signer`, `carrier` and `guardian`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use chain::{Address, Node};
 use client::At;
+use serde_json::json;
 use vault::{Checked, Round, Vault};
 use wire::{GateView, KEYS};
 
@@ -32,16 +33,18 @@ pub struct Signer {
     /// Where to save how far it has checked the ledger against the chain [default: the key file, with .checked]
     #[arg(long, value_name = "FILE")]
     checked: Option<PathBuf>,
-    /// After a disagreement that operators have put right: if it has not checked past this cursor, take the ledger's word once
-    #[arg(long, value_name = "CURSOR")]
-    accept: Option<u64>,
+    /// After a disagreement that operators have put right: take the ledger's word for its past, and exit
+    #[arg(long)]
+    accept: bool,
     #[command(flatten)]
     common: Common,
 }
 
 /// Pay the gas for a vault's signed withdrawals. Anyone may: it needs no trust and keeps no state
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater carrier --wallet gas.key --node http://127.0.0.1:8545")]
+#[command(
+    after_help = "Example:\n  tidewater carrier --wallet gas.key --node http://127.0.0.1:8545"
+)]
 pub struct Carrier {
     /// The key file of an account that has ether, and that nothing else uses
     #[arg(long, value_name = "FILE")]
@@ -114,19 +117,24 @@ fn require_listed(address: Address, listed: &[Address], what: &str) -> Outcome {
 /// A signer that saves its progress.
 pub struct Saving {
     signer: vault::Signer,
-    vault: Vault,
     file: PathBuf,
-    accept: Option<u64>,
 }
 
 impl Saving {
-    pub fn new(mut signer: vault::Signer, vault: Vault, file: &Path) -> Outcome<Self> {
+    pub fn new(mut signer: vault::Signer, vault: &Vault, file: PathBuf) -> Outcome<Self> {
         if file.exists() {
-            let text = cluster::files::read_config(file)?;
-            let saved: Checked = serde_json::from_str(&text).map_err(cluster::files::bad_config(file))?;
+            let text = cluster::files::read_config(&file)?;
+            let saved: Checked =
+                serde_json::from_str(&text).map_err(cluster::files::bad_config(&file))?;
             signer.checked = Some(saved).filter(|it| it.reserve == vault.reserve);
         }
-        Ok(Self { signer, vault, file: file.to_owned(), accept: None })
+        Ok(Self { signer, file })
+    }
+
+    fn save(&self) -> Outcome {
+        let (text, path) = (json!(self.signer.checked).to_string(), self.file.display());
+        cluster::files::write_over(&self.file, text.as_bytes())
+            .map_err(|error| Failure::new("io", format!("{path} cannot be saved: {error}")))
     }
 }
 
@@ -134,20 +142,12 @@ impl Role for Saving {
     const NAME: &str = "signer";
 
     fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
-        let (Some(At { at, value: gate }), before) = (gate, self.signer.checked) else {
-            return Round::default();
-        };
-        let has_passed = |cursor| before.is_some_and(|it| it.cursor > cursor);
-        if self.accept.take().is_some_and(|it| !has_passed(it)) {
-            tracing::warn!(cursor = gate.progress.cursor, "taking the ledger's word up to here");
-            self.signer.checked = Some(Checked::accepting(&self.vault, gate));
-        }
-        let round = self.signer.round(gate, at.stamp);
-        if self.signer.checked != before {
-            let text = serde_json::json!(self.signer.checked).to_string();
-            if let Err(error) = cluster::files::write_over(&self.file, text.as_bytes()) {
-                tracing::warn!("a restart will be slow, since {} cannot be saved: {error}", self.file.display());
-            }
+        let before = self.signer.checked;
+        let round = gate.map(|it| self.signer.round(&it.value, it.at.stamp)).unwrap_or_default();
+        if self.signer.checked != before
+            && let Err(failure) = self.save()
+        {
+            tracing::warn!("a restart will be slow, since {}", failure.message);
         }
         round
     }
@@ -174,13 +174,20 @@ impl Role for vault::Guardian {
 }
 
 impl Signer {
-    pub async fn run(self, _: Output) -> Outcome {
+    pub async fn run(self, output: Output) -> Outcome {
         let (key, wallet) = (cluster::keys::read(&self.key)?, read_wallet(&self.wallet)?);
-        let (vault, node, rounds) = self.common.open(Some(self.replica))?;
+        let (vault, node, mut rounds) = self.common.open(Some(self.replica))?;
         require_listed(wallet.address(), &vault.signers, "signers")?;
         let file = self.checked.unwrap_or_else(|| self.key.with_extension("checked"));
         let signer = vault::Signer::new(vault.clone(), node, key.public(), wallet);
-        let signer = Saving { accept: self.accept, ..Saving::new(signer, vault, &file)? };
+        let mut signer = Saving::new(signer, &vault, file)?;
+        if self.accept {
+            let gate = rounds.read_gate().await?.value;
+            signer.signer.accept(&gate)?;
+            signer.save()?;
+            let text = format!("It takes the ledger's word up to cursor {}.", gate.progress.cursor);
+            return output.show(&signer.signer.checked, text);
+        }
         self.common.serve(rounds.signed_by(key), signer).await
     }
 }

@@ -65,7 +65,8 @@ fn note<T: PartialEq>(seen: &mut (T, Instant), now: T) {
 impl Rounds {
     pub fn new(ledger: &Ledger, vault: &Vault, node: &Node, replica: Option<u8>) -> Self {
         let (now, problems) = (Instant::now(), BTreeMap::new());
-        let status = Status { problems, round_ended: now, cursor: (0, now), slot: (None, now), ether: None };
+        let status =
+            Status { problems, round_ended: now, cursor: (0, now), slot: (None, now), ether: None };
         Self {
             ledger: ledger.clone(),
             vault: vault.clone(),
@@ -87,7 +88,8 @@ impl Rounds {
 
     pub async fn serve_metrics(&self, address: &str) -> Outcome {
         let listener = Host::real().net.listen(address).await;
-        let listener = listener.map_err(|error| Failure::new("io", format!("{address}: {error}")))?;
+        let listener =
+            listener.map_err(|error| Failure::new("io", format!("{address}: {error}")))?;
         let status = self.status.subscribe();
         let scrape = move || std::future::ready(status.borrow().render());
         tokio::spawn(replica::serve_metrics(listener, Default::default(), scrape));
@@ -103,14 +105,16 @@ impl Rounds {
                 Ok(gate) => (Some(Arc::new(gate)), vec![]),
                 Err(failure) => (None, vec![failure]),
             };
-            let (vault, node, payer, read) = (self.vault.clone(), self.node.clone(), self.payer, gate.clone());
+            let (vault, node, payer, read) =
+                (self.vault.clone(), self.node.clone(), self.payer, gate.clone());
             let work = move || {
                 let checked = if is_on_chain { Ok(()) } else { vault.check_node(&node) };
                 let round = checked.map(|()| role.round(read.as_deref()));
                 (role, round, payer.and_then(|it| node.ether(it).ok()))
             };
             let (round, ether);
-            (role, round, ether) = tokio::task::spawn_blocking(work).await.expect("a panic ends the process");
+            (role, round, ether) =
+                tokio::task::spawn_blocking(work).await.expect("a panic ends the process");
             is_on_chain = round.is_ok();
             match round.map_err(Failure::from) {
                 Err(failure) if failure.is_bad_input() => return Err(failure),
@@ -131,7 +135,7 @@ impl Rounds {
         }
     }
 
-    async fn read_gate(&mut self) -> Outcome<At<Box<GateView>>> {
+    pub async fn read_gate(&mut self) -> Outcome<At<Box<GateView>>> {
         let unreachable = |cause: &str| Failure::new("ledger_unreachable", cause);
         let read = match &mut self.replica {
             None => {
@@ -144,7 +148,8 @@ impl Rounds {
                         Some(connection) => connection,
                         None => self.ledger.connect_to(usize::from(*seat)).await.ok()?,
                     };
-                    let request = Request::Query { query: Query::Gate, consistency: Consistency::Committed };
+                    let request =
+                        Request::Query { query: Query::Gate, consistency: Consistency::Committed };
                     let response = connection.call(&request).await?;
                     *kept = Some(connection);
                     Some(response)
@@ -161,7 +166,10 @@ impl Rounds {
 
     async fn send(&self, actions: &[Action]) -> Vec<Failure> {
         let Some(key) = &self.key else { return vec![] };
-        let send = async |action: &Action| match (self.ledger.execute(key, action.clone()).await, action) {
+        let send = async |action: &Action| match (
+            self.ledger.execute(key, action.clone()).await,
+            action,
+        ) {
             (Ok(_), _) => None,
             // The other signers were quicker.
             (Err(error), Action::Attest { .. }) if error.code() == "cursor_moved" => None,
@@ -172,10 +180,17 @@ impl Rounds {
     }
 
     /// Logs each kind of problem when it begins and when it ends.
-    fn record(&self, role: &str, gate: Option<&At<Box<GateView>>>, found: Vec<Failure>, ether: Option<U256>) {
+    fn record(
+        &self,
+        role: &str,
+        gate: Option<&At<Box<GateView>>>,
+        found: Vec<Failure>,
+        ether: Option<U256>,
+    ) {
         let problems = BTreeMap::from_iter(found.into_iter().map(|it| (it.code, it.message)));
         self.status.send_modify(|status| {
-            for (code, message) in problems.iter().filter(|it| !status.problems.contains_key(it.0)) {
+            for (code, message) in problems.iter().filter(|it| !status.problems.contains_key(it.0))
+            {
                 tracing::warn!(role, code, "{message}");
             }
             for code in status.problems.keys().filter(|it| !problems.contains_key(*it)) {
@@ -196,13 +211,25 @@ impl Status {
         let mut registry = Registry::with_prefix("tidewater_vault");
         let problems = Family::<[(&str, &str); 1], Gauge>::default();
         self.problems.keys().for_each(|code| _ = problems.get_or_create(&[("code", code)]).set(1));
-        registry.register("problem", "1 for each kind of problem that the last round met", problems);
+        registry.register(
+            "problem",
+            "1 for each kind of problem that the last round met",
+            problems,
+        );
         let age = |since: Instant| since.elapsed().as_secs_f64();
         let slot_age = self.slot.0.map_or(0.0, |_| age(self.slot.1));
         for (name, help, value) in [
             ("round_age_seconds", "The time since a round last ended", Some(age(self.round_ended))),
-            ("cursor_age_seconds", "The time since the gate's cursor last moved", Some(age(self.cursor.1))),
-            ("slot_age_seconds", "How long the gate's next slot has waited to be used", Some(slot_age)),
+            (
+                "cursor_age_seconds",
+                "The time since the gate's cursor last moved",
+                Some(age(self.cursor.1)),
+            ),
+            (
+                "slot_age_seconds",
+                "How long the gate's next slot has waited to be used",
+                Some(slot_age),
+            ),
             ("ether", "What this process's account has left for gas", self.ether),
         ] {
             if let Some(value) = value {
@@ -212,7 +239,8 @@ impl Status {
             }
         }
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to memory cannot fail");
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to memory cannot fail");
         text
     }
 }

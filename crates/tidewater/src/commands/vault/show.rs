@@ -4,7 +4,7 @@ use chain::Node;
 use client::Client;
 use serde_json::json;
 use vault::{Backing, Request, Reserve, Vault};
-use wire::{Amount, AssetId, Stamp};
+use wire::{Amount, AssetId, Names, Stamp};
 
 use super::Place;
 use crate::failure::{Failure, Outcome};
@@ -29,23 +29,23 @@ fn time(seconds: u64) -> Stamp {
     Stamp(seconds.saturating_mul(1_000_000))
 }
 
-fn asset_name(client: &Client, asset: AssetId) -> String {
-    let found = client.names().assets.into_iter().find(|it| it.id == asset);
-    found.map_or(format!("asset {asset}"), |it| it.name)
+pub fn asset_name(names: &Names, asset: AssetId) -> String {
+    let found = names.assets.iter().find(|it| it.id == asset);
+    found.map_or(format!("asset {asset}"), |it| it.name.clone())
 }
 
-pub async fn read_backing(client: &Client, vault: &Vault, node: &Node) -> Outcome<Backing> {
+async fn read_backing(client: &Client, vault: &Vault, node: &Node) -> Outcome<Backing> {
     let gate = crate::commands::trader::gate::read_gate(client.ledger(vault.ledger)?).await?;
-    Ok(vault.backing(node, &gate)?)
+    Ok(vault.backing(node, &(&*gate).into())?)
 }
 
-pub fn describe(client: &Client, backing: &Backing) -> String {
+pub fn describe(names: &Names, backing: &Backing) -> String {
     let Backing { block, finalized, .. } = backing;
     let rows = backing.assets.iter().map(|it| {
         let [owed, held, reserve, float, short] =
             [it.owed, it.balances.held, it.balances.reserve, it.balances.float, it.short]
                 .map(|it| it.to_string());
-        [asset_name(client, it.asset), owed, held, reserve, float, short]
+        [asset_name(names, it.asset), owed, held, reserve, float, short]
     });
     format!(
         "The vault in block {block}, of {}. The chain has finalized block {finalized}.\n{}",
@@ -54,38 +54,51 @@ pub fn describe(client: &Client, backing: &Backing) -> String {
     )
 }
 
-pub fn require_held(client: &Client, backing: &Backing) -> Outcome {
+pub fn require_held(names: &Names, backing: &Backing) -> Outcome {
     Failure::require_none(backing.assets.iter().filter(|it| it.short > Amount::ZERO).map(|it| {
-        let why = format!("the vault is {} {} short", it.short, asset_name(client, it.asset));
+        let why = format!("the vault is {} {} short", it.short, asset_name(names, it.asset));
         Failure { code: "reserve_short", ..Failure::promise_broken(why) }
     }))
+}
+
+pub fn require_current(&Backing { block, finalized, is_current, .. }: &Backing) -> Outcome {
+    let why =
+        || format!("the signers have reported nothing on blocks {} to {finalized}", block + 1);
+    if is_current { Ok(()) } else { Err(Failure::new("unproven", why())) }
 }
 
 impl Show {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.target.connect()?;
         let (vault, node) = self.place.open(Some(client.deployment()))?;
-        let latest = node.latest()?;
+        let (latest, names) = (node.latest()?, client.names());
         let reserve = Reserve::read(&vault, &node, &latest)?;
         let inspected = vault.inspect(&node, &reserve, &latest).map_err(Failure::from);
         let backing = read_backing(&client, &vault, &node).await;
 
         let row = |it: &Request| {
             let purpose = match it.refill(&vault, vault.float_at(latest.number)) {
-                Some((token, amount)) => format!("refill {amount} {}", asset_name(&client, token.asset)),
-                None => format!("{} calls {} with {:.138}", it.caller, it.target, it.data.to_string()),
+                Some((token, amount)) => {
+                    format!("refill {amount} {}", asset_name(&names, token.asset))
+                }
+                None => {
+                    format!("{} calls {} with {:.138}", it.caller, it.target, it.data.to_string())
+                }
             };
             [time(it.ready).to_string(), purpose]
         };
         let requests = Vec::from_iter(reserve.requests());
         let parts = [
-            inspected.is_ok().then(|| "The contracts are the published ones, with the file's rules.".into()),
-            backing.as_ref().ok().map(|it| describe(&client, it)),
-            (!requests.is_empty()).then(|| table(["READY", "REQUEST"], reserve.requests().map(row))),
+            inspected
+                .is_ok()
+                .then(|| "The contracts are the published ones, with the file's rules.".into()),
+            backing.as_ref().ok().map(|it| describe(&names, it)),
+            (!requests.is_empty())
+                .then(|| table(["READY", "REQUEST"], reserve.requests().map(row))),
         ];
         let data = json!({ "sound": inspected.is_ok(), "backing": backing.as_ref().ok(), "requests": requests });
         output.show(&data, Vec::from_iter(parts.into_iter().flatten()).join("\n\n"))?;
-        let held = backing.and_then(|it| require_held(&client, &it));
+        let held = backing.and_then(|it| require_held(&names, &it).and(require_current(&it)));
         let mut failures = Vec::from_iter([inspected, held].into_iter().filter_map(Result::err));
         failures.sort_by_key(|it| it.code != "reserve_short");
         Failure::require_none(failures)

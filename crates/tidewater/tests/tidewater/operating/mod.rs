@@ -15,6 +15,7 @@ mod segments;
 mod shortfalls;
 mod standby;
 mod statements;
+mod vault;
 
 use std::collections::VecDeque;
 use std::fs;
