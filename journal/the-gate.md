@@ -83,8 +83,5 @@ Few ordinary seeds restore the gate's ledger: about one in a hundred. The first 
 ## What is left
 
 - **The venue does not know of a short reserve.** Build this first: it should put that asset in doubt. That needs a link message, a place in statements, a new cause of doubt that no price report ends, and the audit's side of each.
-- Nothing reports a silent signer. `gate_unpaid` shows only that redemptions wait.
-- The certified state lacks the cursor and what is owed, which `backing` needs to compare them with a chain.
 - A signer's commands have no turns of their own at a crowded leader. A transfer has no reference.
-- The vault's signer, its carrier and its guardian. A `call` is not repeated after a restore, so signers must ask for it again.
 - The frame's `ledger::Gate`, which checks commands, should get another name.

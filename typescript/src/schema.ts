@@ -5344,6 +5344,7 @@ export type GatePhase = components['schemas']['GatePhase'];
 export type GateProgress = components['schemas']['GateProgress'];
 export type GateReport = components['schemas']['GateReport'];
 export type GateReserve = components['schemas']['GateReserve'];
+export type GateSigner = components['schemas']['GateSigner'];
 export type GateSlot = components['schemas']['GateSlot'];
 export type GateTerms = components['schemas']['GateTerms'];
 export type GateView = components['schemas']['GateView'];

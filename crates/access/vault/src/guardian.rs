@@ -26,13 +26,26 @@ pub struct Guardian {
     sender: Sender,
     /// As of the last final block.
     reserve: Reserve,
-    /// In how many rounds each refill was doubted since it was last accounted for.
-    doubts: BTreeMap<B256, u8>,
+    /// For each refill that waits.
+    verdicts: BTreeMap<B256, Verdict>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Verdict {
+    was_accounted_for: bool,
+    /// In how many rounds it has been doubted since then.
+    doubts: u8,
+}
+
+impl Verdict {
+    fn doubted(self) -> Self {
+        Self { doubts: DOUBTS_MAX.min(self.doubts + 1), ..self }
+    }
 }
 
 impl Guardian {
     pub fn new(vault: Vault, node: Node, sender: Sender) -> Self {
-        Self { vault, node, sender, reserve: Reserve::default(), doubts: BTreeMap::new() }
+        Self { vault, node, sender, reserve: Reserve::default(), verdicts: BTreeMap::new() }
     }
 
     /// Returns what is wrong. `gate` is `None` if the ledger cannot be read.
@@ -49,7 +62,7 @@ impl Guardian {
         reserve.advance(&self.vault, &self.node, &latest)?;
         let float = self.vault.float_at(latest.number);
 
-        let (mut unwanted, mut doubts) = (vec![], BTreeMap::new());
+        let (mut unwanted, mut verdicts) = (vec![], BTreeMap::new());
         for request in reserve.requests() {
             let Some((token, amount)) = request.refill(&self.vault, float) else {
                 problems.push(unknown(request));
@@ -59,32 +72,30 @@ impl Guardian {
                 }
                 continue;
             };
-            let mut count = self.doubts.get(&request.id).copied().unwrap_or(DOUBTS_MAX);
-            match gate.filter(|it| !it.progress.phase.is_recovering()).map(|gate| {
-                self.account_for(
-                    gate,
-                    token,
-                    requested(&self.vault, &reserve, float, token),
-                    &latest,
-                )
-            }) {
-                Some(Ok(true)) => count = 0,
+            let requested = requested(&self.vault, &reserve, float, token);
+            let gate = gate.filter(|it| !it.progress.phase.is_recovering());
+            let is_due =
+                latest.timestamp + u64::from(seconds(self.vault.delay)) / 2 >= request.ready;
+            let earlier = self.verdicts.get(&request.id).copied().unwrap_or_default();
+            let verdict = match gate.map(|it| self.account_for(it, token, requested, &latest)) {
+                Some(Ok(true)) => Verdict { was_accounted_for: true, doubts: 0 },
                 Some(Ok(false) | Err(Error::Short { .. } | Error::Disagreement(_))) => {
-                    count = DOUBTS_MAX.min(count + 1);
+                    earlier.doubted()
                 }
-                Some(Err(_)) | None => {}
-            }
-            doubts.insert(request.id, count);
-            if count == DOUBTS_MAX {
+                // Until it is due, a ledger that is down or behind may yet account for it.
+                _ if is_due && !earlier.was_accounted_for => earlier.doubted(),
+                _ => earlier,
+            };
+            verdicts.insert(request.id, verdict);
+            if verdict.doubts == DOUBTS_MAX {
                 let cause = format!("a refill of {amount} of asset {}", token.asset);
                 problems.push(Error::UnknownRequest(cause));
-                // Until then, a ledger that is down or behind may yet account for it.
-                if latest.timestamp + u64::from(seconds(self.vault.delay)) / 2 >= request.ready {
+                if is_due {
                     unwanted.push(request);
                 }
             }
         }
-        self.doubts = doubts;
+        self.verdicts = verdicts;
         unwanted.sort_by_key(|it| it.ready);
         let cancelled = self.cancel(&unwanted, &latest);
         problems.extend(cancelled.err());

@@ -95,7 +95,13 @@ impl Signer {
         if gate.progress.cursor > 0 || gate.progress.phase != GatePhase::Open {
             return Ok(());
         }
-        let reserve = Reserve::read(&self.vault, &self.node, finalized)?;
-        self.vault.inspect(&self.node, &reserve, finalized)
+        let inspect = |at: &Head| {
+            self.vault.inspect(&self.node, &Reserve::read(&self.vault, &self.node, at)?, at)
+        };
+        inspect(&self.node.latest()?)?;
+        inspect(finalized).map_err(|error| match error {
+            Error::Chain(_) => error,
+            _ => Error::NotReady("the block in which the vault opens is not final yet".into()),
+        })
     }
 }

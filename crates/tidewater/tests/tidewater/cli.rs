@@ -14,7 +14,7 @@ async fn the_demo_tells_the_whole_story() {
     let _turn = turn().await;
     let told = Shell::new().text("demo --json").await;
     let lines: Vec<Value> = told.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    assert_eq!(lines.iter().filter(|line| line["chapter"].is_string()).count(), 9);
+    assert_eq!(lines.iter().filter(|line| line["chapter"].is_string()).count(), 10);
     assert!(lines.contains(&json!({ "checked": "her free SALT", "value": "24907.75" })));
     assert_eq!(lines.last().unwrap()["passed"], true);
 }

@@ -151,10 +151,12 @@ fn a_guardian_without_a_ledger_keeps_only_what_it_has_accounted_for(chain: Chain
     world.withdraw("ann", 900);
     world.settle();
     world.chain.pass(DAY / 2);
-    assert_eq!(world.guardian.as_mut().unwrap().round(None).len(), 0);
+    let problems =
+        |world: &mut World| [(); 3].map(|()| world.guardian.as_mut().unwrap().round(None).len());
+    assert_eq!(problems(&mut world), [0, 0, 0]);
     assert_eq!(reserve(&world).requests().count(), 1);
     world.start_all();
-    assert_eq!(world.guardian.as_mut().unwrap().round(None).len(), 1);
+    assert_eq!(problems(&mut world), [0, 0, 1]);
     assert_eq!(reserve(&world).requests().count(), 0);
     world.refill();
     assert_eq!(world.holds(address("ann")), usd(WEALTH - 100));

@@ -24,6 +24,8 @@ fn nothing_is_credited_until_the_delays_are_in_force(chain: Chain) {
     let mut world = World::unopened(chain);
     assert_eq!(world.deposit_call("ann", 5).unwrap_err().code(), "not_ready");
     world.deposit_unchecked("ann", 5);
+    world.report();
+    assert_eq!(world.problems, ["not_ready"].into());
     world.chain.pass(5 * DAY - HOUR);
     world.settle();
     assert_eq!((world.gate().progress.cursor, &world.problems), (0, &["not_ready"].into()));

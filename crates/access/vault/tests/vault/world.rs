@@ -278,10 +278,14 @@ impl World {
         self.carrier.as_mut().map_or(0, |it| it.round(&gate).unwrap())
     }
 
+    /// A guardian acts on a doubt only in its third round.
     pub fn guard(&mut self) {
         let gate = self.gate();
-        let problems = self.guardian.as_mut().map(|it| it.round(Some(&gate))).unwrap_or_default();
-        self.problems.extend(problems.iter().map(Error::code));
+        let problems = self
+            .guardian
+            .as_mut()
+            .and_then(|it| [(); 3].map(|()| it.round(Some(&gate))).into_iter().last());
+        self.problems.extend(problems.iter().flatten().map(Error::code));
     }
 
     /// Runs the signers until they have nothing to send.

@@ -5,6 +5,7 @@
 mod forgery;
 mod stage;
 mod story;
+mod tokens;
 
 use tokio::time::Instant;
 

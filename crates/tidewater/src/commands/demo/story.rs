@@ -9,8 +9,8 @@ use futures::future::try_join_all;
 use wire::stream::Selection;
 use wire::*;
 
-use super::forgery;
 use super::stage::{RELAYS, SALT, Stage, persist};
+use super::{forgery, tokens};
 use crate::failure::Outcome;
 use crate::output::word;
 
@@ -21,13 +21,16 @@ const SOL: MarketId = MarketId(2);
 const DAY: Span = Span::hours(24);
 
 pub async fn tell(stage: &Stage) -> Outcome {
-    let carol = open_the_venue(stage).await?;
-    a_winner_leaves(stage, &carol).await?;
-    a_loser_is_liquidated(stage, &carol).await?;
-    a_forgery_is_refused(stage).await?;
-    the_backing_is_proven(stage).await?;
-    relays_stop(stage, &carol).await?;
-    a_leader_is_killed(stage, &carol).await?;
+    tokens::tell_after(stage, async {
+        let carol = open_the_venue(stage).await?;
+        a_winner_leaves(stage, &carol).await?;
+        a_loser_is_liquidated(stage, &carol).await?;
+        a_forgery_is_refused(stage).await?;
+        the_backing_is_proven(stage).await?;
+        relays_stop(stage, &carol).await?;
+        a_leader_is_killed(stage, &carol).await
+    })
+    .await?;
     a_lien_expires(stage).await?;
     the_books_balance(stage).await
 }
@@ -157,7 +160,7 @@ async fn a_leader_is_killed(stage: &Stage, carol: &Trader) -> Outcome {
 }
 
 async fn a_lien_expires(stage: &Stage) -> Outcome {
-    stage.chapter("7. An abandoned lien expires")?;
+    stage.chapter("8. An abandoned lien expires")?;
     stage.step(
         "Erin locks 1000 SALT for 10 s, with 2 s of overtime. Then the last relay dies, so Tidewater can drop nothing.",
     )?;

@@ -23,8 +23,8 @@ use crate::failure::{Failure, Outcome};
 /// What `wallet.key` starts with, and the gate's allowance.
 pub const WEALTH: Amount = Amount::whole(1_000_000);
 const FLOAT: Amount = Amount::whole(10_000);
-const DELAY: Span = Span::seconds(5);
-const BLOCK_TIME: Duration = Duration::from_millis(500);
+const DELAY: Span = Span::seconds(3);
+const BLOCK_TIME: Duration = Duration::from_millis(250);
 /// The chain rests this long after anything last happened, so that an idle one does not grow.
 const MINING_TIME: Duration = Duration::from_secs(30);
 /// The vault is deployed this far in the past, so that it is open at once.

@@ -36,7 +36,7 @@ enum Task {
         /// A file from `tidewater keys new`, or any secp256k1 secret as 64 hex digits
         file: PathBuf,
     },
-    Create(create::Create),
+    Create(Box<create::Create>),
     Show(show::Show),
     Apply(operate::Apply),
     Stop(operate::Stop),

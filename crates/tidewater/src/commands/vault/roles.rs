@@ -101,7 +101,8 @@ impl Common {
         Ok((vault, node, rounds))
     }
 
-    async fn serve(&self, rounds: Rounds, role: impl Role) -> Outcome {
+    async fn serve<R: Role>(&self, rounds: Rounds, role: R) -> Outcome {
+        tracing::info!(role = R::NAME, "serving the vault");
         if let Some(address) = &self.metrics {
             rounds.serve_metrics(address).await?;
         }
@@ -159,7 +160,7 @@ impl Role for vault::Carrier {
     fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
         let sent = gate.map_or(Ok(0), |it| self.round(&it.value));
         if let Ok(count @ 1..) = sent {
-            tracing::info!(count, "sent payments");
+            tracing::debug!(count, "sent payments");
         }
         Round { actions: vec![], problems: Vec::from_iter(sent.err()) }
     }

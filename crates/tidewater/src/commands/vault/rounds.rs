@@ -98,7 +98,6 @@ impl Rounds {
 
     /// It ends only if the node is on another chain.
     pub async fn run<R: Role>(mut self, mut role: R) -> Outcome {
-        tracing::info!(role = R::NAME, reserve = %self.vault.reserve, "serving the vault");
         let (mut is_on_chain, mut sent_at, mut last_sent) = (false, None, vec![]);
         loop {
             let (gate, mut problems) = match self.read_gate().await {

@@ -162,8 +162,6 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
     };
     becomes(1, requests).await;
     assert_eq!(balance(&node, token, own).await, 2_000);
-    // The guardian would cancel a refill that it had not yet seen.
-    tokio::time::sleep(Duration::from_secs(1)).await;
     steer(&node, "evm_increaseTime", json!([86_400])).await;
     becomes(U256::from(2_250), || balance(&node, token, own)).await;
 
