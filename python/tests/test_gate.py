@@ -115,3 +115,13 @@ def test_a_signer_endorses_and_reports_a_short_reserve_which_is_covered(
     assert bridge["step"](signer, HOME, books)
     assert (free(client), client.gate_backlog(HOME, key.public).parked) == (Decimal("16.5"), [])
     assert client.gate(2) is None
+
+
+def test_a_gated_ledgers_holdings_can_be_proven(cluster, books):
+    key, client = cluster.trader()
+    with running_bridge(cluster):
+        bridge["deposit"](books, SALT, "alice", key.public, Decimal(9))
+        eventually(lambda: free(client) == 9 and is_settled(client, books))
+    reader = cluster.client(key, deployment=cluster.folder / "deployment.toml", proof_age_max="2m")
+    balances = eventually(lambda: reader.proven_holdings(HOME).value.balances)
+    assert [it.free for it in balances] == [9]

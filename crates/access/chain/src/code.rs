@@ -39,6 +39,13 @@ impl Code {
         (keccak256(&bytecode) == self.hashes().0).then_some(bytecode)
     }
 
+    pub fn is_deployed_by(self, bytecode: &[u8], chain_id: u64) -> bool {
+        match chain_id {
+            Simulated::CHAIN_ID => *bytecode == self.simulated()[..],
+            _ => keccak256(bytecode) == self.hashes().0,
+        }
+    }
+
     /// What stands for its bytecode on a simulated chain.
     pub fn simulated(self) -> Bytes {
         format!("simulated {self:?}").into_bytes().into()

@@ -211,6 +211,12 @@ impl Node {
         self.ask("eth_getTransactionReceipt", json!([hash]))
     }
 
+    /// What a transaction calls, unless it deploys a contract, and with what.
+    pub fn input(&self, hash: B256) -> Result<Option<(Option<Address>, Bytes)>> {
+        let found: Option<TxEnvelope> = self.ask("eth_getTransactionByHash", json!([hash]))?;
+        Ok(found.map(|it| (it.to(), it.input().clone())))
+    }
+
     pub fn code_hash(&self, contract: Address, at: &Head) -> Result<B256> {
         Ok(keccak256(self.ask::<Bytes>("eth_getCode", json!([contract, state_of(at)]))?))
     }

@@ -14,9 +14,13 @@ use crate::{Call, Error, Head, Node, Receipt, Result, Wallet};
 pub const GWEI: u128 = 1_000_000_000;
 /// How long one transaction is waited for.
 const INCLUSION_WAIT: Duration = Duration::from_secs(300);
-const INCLUSION_POLL: Duration = Duration::from_millis(100);
+const INCLUSION_POLL: Duration = Duration::from_millis(250);
 /// A transaction that has waited this many blocks is sent again, with a higher fee.
 const RESEND_BLOCKS: u64 = 3;
+
+// Nodes share no codes for their refusals, and each has its own words.
+const NONCE_TAKEN: [&str; 4] = ["already", "known", "replace", "nonce too low"];
+const UNAFFORDABLE: [&str; 3] = ["insufficient", "underpriced", "base fee"];
 
 pub struct Sender {
     node: Node,
@@ -70,7 +74,10 @@ impl Sender {
         let signed = self.sign(nonce, to, data, gas, fees);
         let (hash, deadline) = (keccak256(&signed), Instant::now() + INCLUSION_WAIT);
         let mut is_sent = match self.send(&signed) {
-            Err(refusal @ (Error::Refused { .. } | Error::Reverted(_))) => return Err(refusal),
+            // After any other error, a proxy in front of the node may have passed it on.
+            Err(Error::Refused { method, message }) if has_any(&message, &UNAFFORDABLE) => {
+                return Err(Error::Refused { method, message });
+            }
             sent => sent.is_ok(),
         };
         while Instant::now() < deadline {
@@ -110,7 +117,7 @@ impl Sender {
             match self.send(&self.sign(nonce, Some(call.to), &call.data, gas, fees)) {
                 Ok(_) => count += 1,
                 // The node has one from before a restart. The next resend outbids it.
-                Err(Error::Refused { message, .. }) if is_nonce_taken(&message) => {}
+                Err(Error::Refused { message, .. }) if has_any(&message, &NONCE_TAKEN) => {}
                 Err(error) => return Err(error),
             }
             self.sent.insert(nonce, Sent { call: call.clone(), block: latest.number, fees });
@@ -153,8 +160,6 @@ impl Sender {
     }
 }
 
-/// Nodes share no code for this, and each has its own words.
-fn is_nonce_taken(refusal: &str) -> bool {
-    let refusal = refusal.to_lowercase();
-    ["already", "known", "replace", "nonce too low"].iter().any(|it| refusal.contains(it))
+fn has_any(refusal: &str, words: &[&str]) -> bool {
+    words.iter().any(|it| refusal.to_lowercase().contains(it))
 }

@@ -444,3 +444,34 @@ fn observers_that_are_down_behind_or_on_one_machine_are_reported() {
     // Replicas of 0.4.0 keep their own records.
     check(|it| it.ledgers[HOME].servers = ServerFacts::default(), &[]);
 }
+
+#[test]
+fn a_gates_signer_is_silent_once_another_was_heard_long_after_it() {
+    for (gap, expected) in [(GATE_SILENCE.0, None), (GATE_SILENCE.0 + 1, Some("signer_silent"))] {
+        let heard = [(1, 0), (2, gap)];
+        let heard = heard.map(|(it, at)| GateSigner { signer: Key([it; 32]), heard_at: Stamp(at) });
+        let (signers, assets, mark, votes, books, slots, calls) = Default::default();
+        let (phase, restore) = (GatePhase::Open, Stamp(0));
+        let mut facts = healthy();
+        facts.ledgers[1].gate = Some(Box::new(GateView {
+            terms: GateTerms {
+                signers,
+                threshold: 2,
+                window: 1,
+                first_slot: 0,
+                assets,
+                fees_to: None,
+            },
+            progress: GateProgress { phase, restore, cursor: 0, mark, next_slot: 0, deposits: 0 },
+            votes,
+            books,
+            slots,
+            calls,
+            digest: Hash([0; 32]),
+            heard: heard.into(),
+        }));
+        let finding = facts.diagnose().pop();
+        assert_eq!(finding.as_ref().map(|it| it.code), expected);
+        assert!(finding.is_none_or(|it| it.problem.ends_with(&heard[0].signer.to_string())));
+    }
+}

@@ -33,6 +33,8 @@ pub struct Vault {
     pub stride: u64,
     pub reserve: Address,
     pub float: Address,
+    /// The transactions that deployed the reserve and each float.
+    pub deployed_by: Vec<B256>,
     /// The owners that the float is to have. Signers replace any other.
     pub signers: Vec<Address>,
     pub threshold: usize,
@@ -122,6 +124,10 @@ impl Vault {
         require(count <= GATE_SIGNERS_MAX, format_args!("at most {GATE_SIGNERS_MAX} may sign"))?;
         let cause = "the threshold must be more than half of the signers, and at most all";
         require(count / 2 < threshold && threshold <= count, cause)?;
+        require(
+            self.deployed_by.len() <= self.later_floats.len() + 2,
+            "`deployed_by` is too long",
+        )?;
         require(!self.guardians.is_empty(), "a vault needs a guardian")?;
         let parties = self.signers.iter().chain(&self.guardians).chain(&self.trustee);
         let parties = parties.chain([&self.operators, &Address::ZERO, &chain::abi::SAFE_SENTINEL]);

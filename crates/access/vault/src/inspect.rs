@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use alloy_sol_types::SolCall;
 use chain::abi::SAFE_SENTINEL;
-use chain::abi::Safe::{getModulesPaginatedCall, getOwnersCall, getThresholdCall, masterCopyCall};
+use chain::abi::Safe::{getModulesPaginatedCall, getOwnersCall, getThresholdCall};
 use chain::abi::Token::transferCall;
-use chain::{Address, Code, Head, Node, U256};
+use chain::{Address, Head, Node, U256};
 use wire::Stamp;
 
+use crate::changes::allow;
 use crate::file::{TRUSTEE_DELAY, seconds};
 use crate::reserve::{ADMIN, GUARDIAN, OPERATOR, PAYER};
 use crate::{Error, NOTICE, Reserve, Result, Vault};
@@ -28,16 +29,8 @@ impl Vault {
 
     /// `reserve` is as of the block `at`.
     pub fn inspect(&self, node: &Node, reserve: &Reserve, at: &Head) -> Result<()> {
-        let is = |address, code: Code| -> Result<bool> {
-            Ok(node.code_hash(address, at)? == code.deployed_hash(self.chain_id))
-        };
         let float = self.float_at(at.number);
-        if !is(self.reserve, Code::AccessManager)?
-            || !is(float, Code::SafeProxy)?
-            || !is(node.read(float, masterCopyCall {}, at)?, Code::Safe)?
-        {
-            return Err(Error::Unsound("they are not the published ones".into()));
-        }
+        self.check_origin(node, float, at)?;
         let faults = [self.faults_of_float(node, float, at)?, self.faults_of_reserve(reserve, at)];
         if let faults @ [_, ..] = &faults.concat()[..] {
             return Err(Error::Unsound(faults.join("; ")));
@@ -93,6 +86,15 @@ impl Vault {
             if !reserve.functions.contains_key(&transfer(token)) || reserve.closed.contains(&token)
             {
                 faults.push(format!("the reserve cannot pay {token}"));
+            }
+        }
+        for request in reserve.requests().filter(|it| it.target == self.reserve) {
+            if self.tokens.iter().all(|it| allow(it.address).abi_encode() != request.data[..]) {
+                let ready = Stamp(request.ready.saturating_mul(1_000_000));
+                faults.push(format!(
+                    "{} can change the reserve's rules from {ready}",
+                    request.caller
+                ));
             }
         }
         if reserve.admins != [(PAYER, OPERATOR)].into()

@@ -17,6 +17,7 @@ mod guardian;
 mod inspect;
 mod log;
 mod maintenance;
+mod origin;
 mod payment;
 mod reports;
 mod reserve;

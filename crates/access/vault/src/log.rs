@@ -201,3 +201,72 @@ impl<'a> Reader<'a> {
         Ok(items)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chain::abi::Safe::execTransactionCall;
+    use chain::{B256, Log};
+    use wire::{AssetId, SlotPurpose};
+
+    use super::*;
+
+    #[test]
+    fn a_payment_inside_another_lends_it_no_success() {
+        let [reserve, float, token, payee] = [1, 2, 3, 4].map(Address::repeat_byte);
+        let file = format!(
+            "deployment = '{}'\nledger = 1\nchain_id = 1\nstart = 0\nstride = 1\nreserve = '{reserve}'
+            float = '{float}'\ndeployed_by = []\nsigners = []\nthreshold = 0\ndelay = '1s'\nguardians = []
+            operators = '{payee}'\ntoken = [{{ asset = 0, address = '{token}', decimals = 6, float = '1' }}]",
+            "0".repeat(32)
+        );
+        let vault: Vault = toml::from_str(&file).unwrap();
+        let start = |id| {
+            let (owner, asset, amount, to) =
+                (Key([9; 32]), AssetId(0), Amount(5), payee.to_string());
+            let purpose =
+                SlotPurpose::Pay { redemption: Redemption { id, owner, asset, amount, to } };
+            let execTransactionCall { to, data, value, .. } =
+                vault.transaction(float, &purpose).unwrap();
+            let started = SafeMultiSigTransaction {
+                to,
+                value,
+                data,
+                operation: 0,
+                safeTxGas: U256::ZERO,
+                baseGas: U256::ZERO,
+                gasPrice: U256::ZERO,
+                gasToken: Address::ZERO,
+                refundReceiver: Address::ZERO,
+                signatures: Default::default(),
+                additionalInfo: Default::default(),
+            };
+            Log { address: float, data: started.encode_log_data() }
+        };
+        let moved = Transfer { from: float, to: payee, value: U256::from(5) }.encode_log_data();
+        let end = ExecutionSuccess { txHash: B256::ZERO, payment: U256::ZERO }.encode_log_data();
+        let (moved, end) = (Log { address: token, data: moved }, Log { address: float, data: end });
+        for (logs, expected) in [
+            (
+                [start(1), start(2), moved.clone(), end.clone(), end.clone()],
+                [(1, false), (2, true)],
+            ),
+            ([start(1), start(2), end.clone(), moved, end], [(1, true), (2, false)]),
+        ] {
+            let (tokens, entries, flows) = (vault.tokens_at(0), vec![], BTreeMap::new());
+            let mut reader = Reader { vault: &vault, number: 0, float, tokens, entries, flows };
+            reader.read(&Executed {
+                hash: B256::ZERO,
+                to: None,
+                input: Default::default(),
+                logs: logs.into(),
+            });
+            let outcome = |entry: &Entry| match entry {
+                Entry::Used { redemption, succeeded, .. } => {
+                    (redemption.as_ref().unwrap().id, *succeeded)
+                }
+                Entry::Deposit { .. } => panic!("nothing was deposited"),
+            };
+            assert_eq!(Vec::from_iter(reader.entries.iter().map(outcome)), expected);
+        }
+    }
+}

@@ -6,12 +6,12 @@ use alloy_sol_types::{SolCall, SolEvent, SolValue};
 use chain::abi::AccessManager::*;
 use chain::abi::Safe::setupCall;
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
-use chain::{Address, Bytes, Call, Code, Node, Sender, Simulated, U256};
+use chain::{Address, B256, Bytes, Call, Code, Node, Sender, Simulated, U256};
 
 use crate::changes::allow;
 use crate::file::seconds;
 use crate::reserve::{ADMIN, GUARDIAN, OPERATOR, PAYER};
-use crate::{Error, NOTICE, Result, Vault};
+use crate::{Error, LaterFloat, NOTICE, Result, Vault, require};
 
 /// The bytecode that deploys each published contract.
 pub struct Contracts {
@@ -52,17 +52,18 @@ pub struct Founding<'a> {
 }
 
 impl Founding<'_> {
-    /// Deploys `plan`, and fills in its `reserve`, `float` and `start`.
+    /// Deploys `plan`, and fills in its `reserve`, `float`, `deployed_by` and `start`.
     pub fn vault(&self, plan: Vault) -> Result<Vault> {
         plan.check()?;
         let latest = self.node.latest()?;
         plan.tokens
             .iter()
             .try_for_each(|it| it.balance(self.node, plan.operators, &latest).map(drop))?;
-        let (float, founder) = (self.float(&plan)?, self.sender.address());
+        let ((float, made_float), founder) = (self.float(&plan)?, self.sender.address());
         let bytecode = [&self.contracts.manager[..], &founder.abi_encode()].concat();
         let (reserve, receipt) = self.sender.deploy(&bytecode.into())?;
-        let vault = Vault { reserve, float, start: receipt.block_number.to(), ..plan };
+        let deployed_by = vec![made_float, receipt.transaction_hash];
+        let vault = Vault { reserve, float, deployed_by, start: receipt.block_number.to(), ..plan };
 
         let mut calls = vec![];
         // The founder may be the operators, whose calls wait once they have their delay.
@@ -85,8 +86,25 @@ impl Founding<'_> {
         Ok(vault)
     }
 
+    /// Deploys a Safe that takes the float's place from the block `since` on, and adds it to `vault`.
+    pub fn later_float(&self, vault: &mut Vault, since: u64) -> Result<Address> {
+        let mut changed = vault.clone();
+        changed.later_floats.push(LaterFloat { address: Address::ZERO, since });
+        changed.check()?;
+        let require_later = || {
+            let latest = self.node.latest()?.number;
+            require(since > latest, format_args!("a new float must start after block {latest}"))
+        };
+        require_later()?;
+        let (address, made) = self.float(vault)?;
+        require_later()?;
+        vault.later_floats.push(LaterFloat { address, since });
+        vault.deployed_by.push(made);
+        Ok(address)
+    }
+
     /// Deploys a Safe for the vault's signers, with no module and no fallback handler.
-    pub fn float(&self, vault: &Vault) -> Result<Address> {
+    fn float(&self, vault: &Vault) -> Result<(Address, B256)> {
         let singleton = self.sender.deploy(&self.contracts.safe)?.0;
         let factory = self.sender.deploy(&self.contracts.factory)?.0;
         let setup = setupCall {
@@ -101,9 +119,9 @@ impl Founding<'_> {
         };
         let (setup, salt) = (setup.abi_encode().into(), U256::ZERO);
         let create = Call::new(factory, &createProxyWithNonceCall { singleton, setup, salt });
-        let logs = self.sender.run(&create)?.logs;
-        let created = logs.iter().find_map(|it| ProxyCreation::decode_log_data(it).ok());
+        let receipt = self.sender.run(&create)?;
+        let created = receipt.logs.iter().find_map(|it| ProxyCreation::decode_log_data(it).ok());
         let none = || chain::Error::BadAnswer("the factory made no Safe".to_owned());
-        Ok(created.ok_or_else(none)?.proxy)
+        Ok((created.ok_or_else(none)?.proxy, receipt.transaction_hash))
     }
 }

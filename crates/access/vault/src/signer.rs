@@ -69,6 +69,12 @@ impl Signer {
     pub fn round(&mut self, gate: &GateView, now: Stamp) -> Round {
         let mut round = Round::default();
         let Some((read, finalized)) = round.note(self.begin(gate)) else { return round };
+        // It signs all the same, since a float that needs every owner needs the old key to replace it.
+        let (own, signers) = (self.wallet.address(), &self.vault.signers);
+        round.note(require(
+            signers.contains(&own),
+            format_args!("the vault's file does not list {own}"),
+        ));
         let is_true = round.note(self.check(gate));
         if let Some(is_true) = is_true {
             let endorsed = self.endorse(gate, &read, is_true, &mut round);

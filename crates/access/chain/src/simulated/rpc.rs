@@ -50,6 +50,15 @@ impl Blocks {
             }
             "eth_getBlockReceipts" => json!(self.block(first)?.receipts),
             "eth_getTransactionReceipt" => self.receipt(parse(first)?).unwrap_or_default(),
+            "eth_getTransactionByHash" => {
+                let hash: B256 = parse(first)?;
+                json!(
+                    self.all
+                        .iter()
+                        .flat_map(|it| &it.transactions)
+                        .find(|it| *it.tx_hash() == hash)
+                )
+            }
             "eth_getLogs" => self.logs(first)?,
             "eth_getCode" => json!(self.block(second)?.state.code(parse(first)?)),
             "eth_getTransactionCount" => {
@@ -103,7 +112,7 @@ impl Blocks {
     }
 
     fn receipt(&self, hash: B256) -> Option<Value> {
-        self.all.iter().rev().find_map(|block| {
+        self.all.iter().find_map(|block| {
             let place = block.transactions.iter().position(|it| *it.tx_hash() == hash)?;
             let mut receipt = json!(block.receipts[place]);
             receipt["transactionHash"] = json!(hash);

@@ -1,11 +1,12 @@
 //! Keys that are replaced, stolen or lost, and the operators' changes to the reserve.
 
-use alloy_sol_types::SolCall;
+use alloy_sol_types::{SolCall, SolEvent};
 use chain::abi::AccessManager::{executeCall, grantRoleCall, scheduleCall};
-use chain::abi::Safe::getOwnersCall;
+use chain::abi::Safe::{getOwnersCall, setupCall};
+use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
 use chain::abi::Token::transferCall;
 use chain::{Address, Bytes, Call};
-use tidewater_vault::{LaterFloat, Reserve, Step, Token};
+use tidewater_vault::{Reserve, Step, Token, Vault};
 use wire::{Action, Amount, AssetId, GateItem, GateReport, GateReserve, SecretKey};
 
 use crate::world::*;
@@ -16,6 +17,7 @@ on_both_chains! {
     a_guardian_cancels_a_refill_for_units_that_were_never_deposited,
     a_guardian_without_a_ledger_keeps_only_what_it_has_accounted_for,
     operators_and_the_trustee_wait_in_public,
+    a_founder_or_operators_who_keep_a_way_in_get_no_deposit,
 }
 
 fn reserve(world: &World) -> Reserve {
@@ -98,9 +100,8 @@ fn stolen_keys_take_only_the_float_which_is_then_replaced(chain: Chain) {
     assert_eq!(world.deposit_call("ann", 5).unwrap_err().code(), "vault_unsound");
 
     world.vault.signers = (0..5).map(|seat| address(&format!("successor {seat}"))).collect();
-    let address = world.chain.found(|it| it.float(&world.vault));
-    let since = world.chain.node.latest().unwrap().number + 3;
-    world.vault.later_floats.push(LaterFloat { address, since });
+    let since = world.chain.node.latest().unwrap().number + 5;
+    world.chain.found(|it| it.later_float(&mut world.vault, since));
     assert_eq!((apply(&world), apply(&world)), (1, 0));
     world.start_all();
     (0..5).for_each(|seat| world.start_signer(seat, &format!("successor {seat}")));
@@ -111,10 +112,7 @@ fn stolen_keys_take_only_the_float_which_is_then_replaced(chain: Chain) {
     world.withdraw("ann", 1_000);
     world.chain.pass(7 * DAY);
     world.refill();
-    assert_eq!(
-        [crate::world::address("ann"), thief].map(|it| world.holds(it)),
-        [WEALTH, 100].map(usd)
-    );
+    assert_eq!([address("ann"), thief].map(|it| world.holds(it)), [WEALTH, 100].map(usd));
     world.assert_exact();
 }
 
@@ -211,4 +209,37 @@ fn operators_and_the_trustee_wait_in_public(chain: Chain) {
     world.chain.pass(HOUR);
     trustee.run(&pay).unwrap();
     assert_eq!(world.holds(address("heir")), usd(9));
+}
+
+fn a_founder_or_operators_who_keep_a_way_in_get_no_deposit(chain: Chain) {
+    let world = World::open(chain);
+    let (node, sound) = (&world.chain.node, &world.vault);
+    let fault = |vault: Vault| {
+        let refusal = vault.deposit(node, &world.gate(), (USD, usd(5)), account("ann"));
+        refusal.unwrap_err().to_string()
+    };
+    // The same factory makes a Safe with a fallback handler.
+    let (factory, input) = node.input(sound.deployed_by[0]).unwrap().unwrap();
+    let mut create = createProxyWithNonceCall::abi_decode(&input).unwrap();
+    let setup = setupCall::abi_decode(&create.setup).unwrap();
+    create.setup = setupCall { fallbackHandler: address("founder"), ..setup }.abi_encode().into();
+    let made = world.chain.sender("founder").run(&Call::new(factory.unwrap(), &create)).unwrap();
+    let float =
+        made.logs.iter().find_map(|it| ProxyCreation::decode_log_data(it).ok()).unwrap().proxy;
+    for unsound in [
+        Vault {
+            float,
+            deployed_by: vec![made.transaction_hash, sound.deployed_by[1]],
+            ..sound.clone()
+        },
+        Vault { deployed_by: sound.deployed_by[..1].to_vec(), ..sound.clone() },
+        Vault { start: sound.start + 1, ..sound.clone() },
+    ] {
+        assert!(fault(unsound).ends_with("did not deploy just the published contracts"));
+    }
+
+    let data = grantRoleCall { role: 0, account: address("founder"), delay: 0 }.abi_encode().into();
+    let notice = scheduleCall { target: sound.reserve, data, when: Default::default() };
+    world.chain.sender("operators").run(&Call::new(sound.reserve, &notice)).unwrap();
+    assert!(fault(sound.clone()).contains("can change the reserve's rules from"));
 }

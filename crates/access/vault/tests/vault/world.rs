@@ -140,6 +140,7 @@ impl World {
             stride: STRIDE,
             reserve: Address::ZERO,
             float: Address::ZERO,
+            deployed_by: vec![],
             signers: (0..5).map(|seat| address(&format!("signer {seat}"))).collect(),
             threshold: 4,
             delay: DELAY_USUAL,

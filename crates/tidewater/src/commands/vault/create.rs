@@ -6,7 +6,7 @@ use chain::abi::Token::decimalsCall;
 use chain::{Address, Node, Sender};
 use client::Client;
 use serde_json::json;
-use vault::{Contracts, DELAY_USUAL, Founding, LaterFloat, Token, Vault};
+use vault::{Contracts, DELAY_USUAL, Founding, Token, Vault};
 use wire::{Amount, Span};
 
 use super::{Gas, Place, address, read_wallet};
@@ -164,6 +164,7 @@ impl Create {
             stride: self.stride,
             reserve: Address::ZERO,
             float: Address::ZERO,
+            deployed_by: vec![],
             signers: self.signers.clone(),
             threshold: self.threshold.unwrap_or(count.min(count / 2 + 2)),
             delay: self.delay,
@@ -180,20 +181,9 @@ impl NewFloat {
     pub fn run(self, output: Output) -> Outcome {
         let (mut vault, node) = self.place.open(None)?;
         let (sender, contracts) = self.deployer.prepare(&node, vault.chain_id)?;
-        let (since, mut trial) = (self.since, vault.clone());
-        trial.later_floats.push(LaterFloat { address: Address::ZERO, since });
-        trial.check()?;
-        let require_later = || match node.latest()?.number {
-            latest if since <= latest => {
-                Err(invalid(format!("--since must be past block {latest}")))
-            }
-            _ => Ok(()),
-        };
-        require_later()?;
-        let address =
-            Founding { node: &node, sender: &sender, contracts: &contracts }.float(&vault)?;
-        require_later()?;
-        vault.later_floats.push(LaterFloat { address, since });
+        let (since, founding) =
+            (self.since, Founding { node: &node, sender: &sender, contracts: &contracts });
+        let address = founding.later_float(&mut vault, since)?;
         cluster::files::write_over(&self.place.file, vault.to_toml().as_bytes())?;
         let text = format!(
             "The float is {address} from block {since} on. Now run `tidewater vault apply`."

@@ -211,6 +211,7 @@ fn deploy(
         stride: 1,
         reserve: Address::ZERO,
         float: Address::ZERO,
+        deployed_by: vec![],
         signers: (0..KEYS).map(|seat| address(&format!("chain-{seat}"))).collect::<Outcome<_>>()?,
         threshold: QUORUM + 1,
         delay: DELAY,

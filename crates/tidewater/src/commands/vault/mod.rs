@@ -6,6 +6,7 @@ mod operate;
 pub mod roles;
 mod rounds;
 pub mod show;
+mod standby;
 
 use std::path::{Path, PathBuf};
 

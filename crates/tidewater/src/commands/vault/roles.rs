@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 
-use chain::{Address, Node};
+use chain::Node;
 use client::At;
 use serde_json::json;
 use vault::{Checked, Round, Vault};
 use wire::{GateView, KEYS};
 
 use super::rounds::{Role, Rounds};
+use super::standby::Standby;
 use super::{Gas, Place, read_wallet};
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
@@ -33,6 +34,11 @@ pub struct Signer {
     /// Where to save how far it has checked the ledger against the chain [default: the key file, with .checked]
     #[arg(long, value_name = "FILE")]
     checked: Option<PathBuf>,
+    /// Sign a withdrawal only once the ledger's standby, whose metrics are here, holds it
+    // A restore from that standby then loses no withdrawal that was paid. It is off because a ledger need
+    // not have a standby, so turn it on if yours has one (journal/the-vault.md).
+    #[arg(long, value_name = "HOST:PORT")]
+    standby: Option<String>,
     /// After a disagreement that operators have put right: take the ledger's word for its past, and exit
     #[arg(long)]
     accept: bool,
@@ -110,15 +116,11 @@ impl Common {
     }
 }
 
-fn require_listed(address: Address, listed: &[Address], what: &str) -> Outcome {
-    let why = || format!("{address} is not one of the {what} in the vault's file");
-    if listed.contains(&address) { Ok(()) } else { Err(Failure::bad_input("bad_config", why())) }
-}
-
 /// A signer that saves its progress.
 pub struct Saving {
     signer: vault::Signer,
     file: PathBuf,
+    standby: Option<Standby>,
 }
 
 impl Saving {
@@ -129,7 +131,7 @@ impl Saving {
                 serde_json::from_str(&text).map_err(cluster::files::bad_config(&file))?;
             signer.checked = Some(saved).filter(|it| it.reserve == vault.reserve);
         }
-        Ok(Self { signer, file })
+        Ok(Self { signer, file, standby: None })
     }
 
     fn save(&self) -> Outcome {
@@ -144,7 +146,9 @@ impl Role for Saving {
 
     fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
         let before = self.signer.checked;
-        let round = gate.map(|it| self.signer.round(&it.value, it.at.stamp)).unwrap_or_default();
+        let Some(gate) = gate else { return Round::default() };
+        let mut round = self.signer.round(&gate.value, gate.at.stamp);
+        self.standby.iter_mut().for_each(|it| it.hold_back(gate, &mut round));
         if self.signer.checked != before
             && let Err(failure) = self.save()
         {
@@ -178,10 +182,10 @@ impl Signer {
     pub async fn run(self, output: Output) -> Outcome {
         let (key, wallet) = (cluster::keys::read(&self.key)?, read_wallet(&self.wallet)?);
         let (vault, node, mut rounds) = self.common.open(Some(self.replica))?;
-        require_listed(wallet.address(), &vault.signers, "signers")?;
         let file = self.checked.unwrap_or_else(|| self.key.with_extension("checked"));
         let signer = vault::Signer::new(vault.clone(), node, key.public(), wallet);
         let mut signer = Saving::new(signer, &vault, file)?;
+        signer.standby = self.standby.as_deref().map(Standby::new);
         if self.accept {
             let gate = rounds.read_gate().await?.value;
             signer.signer.accept(&gate)?;
@@ -207,7 +211,11 @@ impl Guardian {
         let (vault, node, rounds) = self.common.open(self.replica)?;
         let gas = Gas { gas_price_max: self.gas_price_max };
         let sender = gas.sender(read_wallet(&self.wallet)?, &node, vault.chain_id);
-        require_listed(sender.address(), &vault.guardians, "guardians")?;
+        if !vault.guardians.contains(&sender.address()) {
+            let why =
+                format!("{} is not one of the guardians in the vault's file", sender.address());
+            return Err(Failure::bad_input("bad_config", why));
+        }
         let rounds = rounds.paid_by(sender.address());
         self.common.serve(rounds, vault::Guardian::new(vault, node, sender)).await
     }

@@ -11,11 +11,13 @@ use chain::abi::Token::balanceOfCall;
 use chain::{Address, Bytes, Call, GWEI, Node, Sender, Simulated, U256, Wallet};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::net::TcpStream;
 use tokio::process::Child;
 
 use self::anvil::Anvil;
 use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
 use super::*;
+use crate::gateway::web::scrape;
 use crate::up::Up;
 
 fn manual(heading: &str) -> Section {
@@ -187,7 +189,20 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
 
     back_up(&rig, SALTMARSH).await;
     shell.text(&with_node("deposit SALT 30 --wallet wallet.key --wait")).await;
+
+    // Two signers now wait for a standby, which is not running yet.
+    let host = super::founding::unused_host();
+    let (standby, metrics) = (format!("{host}:7102"), format!("{host}:7122"));
+    let waiting = format!("{} --standby {standby}", sign.trim_end());
+    signers[0] = servers.start(&format!("{waiting} --metrics {metrics}"), "0", 0);
+    signers[2] = servers.start(&waiting, "2", 2);
+    becomes(true, async || TcpStream::connect(&metrics).await.is_ok()).await;
     shell.text(&format!("withdraw SALT 100 --to {own}")).await;
+    becomes(Some(1.0), || scrape(&metrics, "vault_problem{code=\"not_ready\"}")).await;
+    let signatures = async || gate().await.map(|it| it.slots.last().unwrap().endorsements.len());
+    becomes(Some(3), signatures).await;
+    let copy = format!("standby --ledger saltmarsh --data standby --metrics {standby}");
+    let _standby = shell.command(&copy).spawn().unwrap();
     becomes(U256::from(2_320), || balance(&node, token, own)).await;
     destroy_disks(&rig, SALTMARSH);
     restore_and_start(&rig, SALTMARSH).await;
