@@ -2583,6 +2583,11 @@ export interface components {
             held: components["schemas"]["Amount"];
             payable?: components["schemas"]["Amount"] | null;
         };
+        GateSigner: {
+            /** @description When it last sent a report that followed the cursor, or else when the terms were set. */
+            heard_at: components["schemas"]["Stamp"];
+            signer: components["schemas"]["Key"];
+        };
         GateSlot: {
             endorsements: components["schemas"]["Endorsement"][];
             purpose: components["schemas"]["SlotPurpose"];
@@ -2615,6 +2620,10 @@ export interface components {
             books: components["schemas"]["GateBooks"][];
             /** @description The calls that wait for a slot. */
             calls: string[];
+            /** @description A running hash of every deposit and used slot that it has taken. */
+            digest: components["schemas"]["Hash"];
+            /** @description In the order of the terms' signers. */
+            heard: components["schemas"]["GateSigner"][];
             progress: components["schemas"]["GateProgress"];
             /** @description From `next_slot` on, in order. */
             slots: components["schemas"]["GateSlot"][];
@@ -5379,6 +5388,7 @@ export type GatePhase = components['schemas']['GatePhase'];
 export type GateProgress = components['schemas']['GateProgress'];
 export type GateReport = components['schemas']['GateReport'];
 export type GateReserve = components['schemas']['GateReserve'];
+export type GateSigner = components['schemas']['GateSigner'];
 export type GateSlot = components['schemas']['GateSlot'];
 export type GateTerms = components['schemas']['GateTerms'];
 export type GateView = components['schemas']['GateView'];

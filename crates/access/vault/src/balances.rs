@@ -1,0 +1,124 @@
+//! What the vault holds, and how that compares with what its ledger owes.
+
+use alloy_primitives::address;
+use certified::GateTotals;
+use chain::abi::Token::{balanceOfCall, transferCall};
+use chain::{Address, B256, Call, Head, Node, U256};
+use serde::Serialize;
+use wire::{Amount, AssetId, GateBooks, GateView};
+
+use crate::{Error, Result, Token, Vault};
+
+/// Where a trial transfer goes: "tidewater: any payee" in ASCII, which no token's rules single out.
+const ANY_PAYEE: Address = address!("7469646577617465723a20616e79207061796565");
+
+/// Ethereum finalizes 32 blocks at a time, and signers get four such turns to report them.
+const UNREAD_MAX: u64 = 128;
+
+/// Tokens that their issuer has frozen count as none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Balances {
+    pub reserve: Amount,
+    pub float: Amount,
+    /// Their sum, which is rounded down only once.
+    pub held: Amount,
+}
+
+/// A gate's books beside the chain's balances, both as of the last block that the gate has read.
+#[derive(Clone, Debug, Serialize)]
+pub struct Backing {
+    pub block: u64,
+    pub hash: B256,
+    /// In seconds since 1970.
+    pub time: u64,
+    pub finalized: u64,
+    /// Whether the gate keeps up with the chain. Thieves with the signers' keys would stop reporting.
+    pub is_current: bool,
+    pub assets: Vec<AssetBacking>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct AssetBacking {
+    pub asset: AssetId,
+    pub owed: Amount,
+    #[serde(flatten)]
+    pub balances: Balances,
+    pub short: Amount,
+}
+
+pub(crate) fn books(gate: &GateView, asset: AssetId) -> GateBooks {
+    gate.books.iter().find(|it| it.asset == asset).copied().unwrap_or_default()
+}
+
+impl Token {
+    pub fn balance(&self, node: &Node, owner: Address, at: &Head) -> Result<U256> {
+        Ok(node.read(self.address, balanceOfCall { owner }, at)?)
+    }
+
+    pub(crate) fn transfer(&self, to: Address, amount: Amount) -> Call {
+        Call::new(self.address, &transferCall { to, value: self.raw(amount) })
+    }
+
+    /// Some tokens fail by returning false, and some succeed by returning nothing.
+    pub(crate) fn allows(
+        &self,
+        node: &Node,
+        from: Address,
+        call: &Call,
+        at: &Head,
+    ) -> Result<bool> {
+        let returned = node.attempt(from, call, at)?;
+        Ok(returned.is_some_and(|it| it.is_empty() || it.iter().any(|byte| *byte != 0)))
+    }
+
+    fn unfrozen_balance(&self, node: &Node, owner: Address, at: &Head) -> Result<U256> {
+        let (balance, least) = (self.balance(node, owner, at)?, Amount(1));
+        let can_move = balance < self.raw(least)
+            || self.allows(node, owner, &self.transfer(ANY_PAYEE, least), at)?;
+        Ok(if can_move { balance } else { U256::ZERO })
+    }
+}
+
+impl Vault {
+    pub fn balances(&self, node: &Node, token: &Token, at: &Head) -> Result<Balances> {
+        let reserve = token.unfrozen_balance(node, self.reserve, at)?;
+        let float = token.unfrozen_balance(node, self.float_at(at.number), at)?;
+        let [reserve, float, held] =
+            [reserve, float, reserve.saturating_add(float)].map(|it| token.amount_floor(it));
+        Ok(Balances { reserve, float, held })
+    }
+
+    /// It trusts the ledger only for what is owed.
+    pub fn backing(&self, node: &Node, gate: &GateTotals) -> Result<Backing> {
+        let head = self.confirm_whole(node, gate)?;
+        let compare = |&(asset, owed): &(AssetId, Amount)| {
+            let balances = match self.token(asset)? {
+                token if token.since <= head.number => self.balances(node, token, &head)?,
+                _ => Balances::default(),
+            };
+            Ok(AssetBacking { asset, owed, balances, short: owed - owed.min(balances.held) })
+        };
+        let (block, finalized) = (head.number, node.finalized()?.number);
+        Ok(Backing {
+            block,
+            hash: head.hash(),
+            time: head.timestamp,
+            finalized,
+            is_current: finalized <= block + self.stride + UNREAD_MAX,
+            assets: gate.owed.iter().map(compare).collect::<Result<_>>()?,
+        })
+    }
+
+    pub(crate) fn require_held(
+        &self,
+        node: &Node,
+        asset: AssetId,
+        owed: Amount,
+        at: &Head,
+    ) -> Result<()> {
+        match self.balances(node, self.token(asset)?, at)?.held {
+            held if held < owed => Err(Error::Short { asset, short: owed - held }),
+            _ => Ok(()),
+        }
+    }
+}
