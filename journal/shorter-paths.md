@@ -107,10 +107,26 @@ A build took 4 to 10 minutes, so each step held several changes. The counts are 
 Later changes are a large maker's exposure being added up once in a pass, and what a search reads being in the first nine lines of a row. A market's forced orders are also weighed in full when markets are dealt to threads.
 That weight had stopped at 21 orders, so the busiest markets shared one shard.
 
+### On a quiet machine
+
+These are of `2f2eeccb2`, which also has [the shorter breach](shorter-breaches.md), on a virtual EPYC of 32 threads that ran nothing else. Version 5 is 0.4.0's engine. Each version replays what the same generator made for it,
+and version 6 has half the seizures. Five rows ran at once on six processors each, and changed processors for each run. Times are by the clock. The first runs on four threads had stalls of over 10 ms.
+
+| The late crash, µs an order | The venue | With the frame and cuts |
+| --- | --- | --- |
+| Version 5, one thread | 2.87, 2.90, 2.90 | 3.20, 3.23, 3.23 |
+| **Version 6, one thread** | 2.31, 2.16, 2.20 (−24%) | 2.63, 2.46, 2.50 |
+| The same, with whole rows fetched by the search | 2.32, 2.28, 2.21 | |
+| Version 5, four threads | 1.77, 1.80, 1.69 | 2.06, 2.06, 1.93 |
+| **Version 6, four threads** | 1.42, 1.28, 1.22 (−27%) | 1.71, 1.50, 1.43 |
+| The same, in blocks of 10 ms | 1.01, 0.92, 0.97 | 1.27, 1.10, 1.18 |
+
+So it takes three quarters of the time, and not half. [Shards and threads](threads.md#four-threads-on-a-quiet-machine) has what binds four threads.
+
 ### A book's levels
 
-A profile of a real `worst-day` had the tree of far levels as the helpers' top function, and the benchmark never reached it. The drill's markets have dear prices, so a busy side has thousands of levels, where the list held 255.
-Now a side is a list of leaves of up to 64 levels, with the best leaf in the root. Any level is found without a mispredicted branch, and can be fetched ahead. It gains about a tenth with `fine`, and little without.
+A profile of a real `worst-day` had the tree of far levels as the helpers' top function, and the benchmark never reached it. The drill's prices go up to $1,905 with a tick of a cent, so a busy side has more levels than the 255 that the list held.
+Now a side is a list of leaves of up to 64 levels, with the best leaf in the root. Any level is found without a mispredicted branch, and can be fetched ahead. The steps gain 7 points more with `fine` than without, which must be this change. `fine` has more levels than the drill.
 
 A hash index in front of the short list was dropped on paper, since it would have left the tree. So was an array by tick, which suits only narrow books.
 

@@ -30,7 +30,7 @@ Three rules read a running total.
 
 So users see one change: the events of a batch of locks, results or ageing claims are in order of account. Releases stay serial, since each may read the fund's value. They are 1.4% of the work.
 
-**The runner** is rayon's pool, with the executing thread as a member. Tasks are dealt out in runs, two for each thread, and a thread that finishes takes the others'.
+**The runner** is rayon's pool, with the executing thread as a member. Tasks are dealt out in runs, two for each thread (now [up to eight](#four-threads-on-a-quiet-machine)), and a thread that finishes takes the others'.
 A block gets a thread for each 150 µs that it should take alone, and no helper below 600 µs. Two checks need no setting. The count falls if helpers start late or stall. And every sixteenth
 large block runs alone as a control: unless the others are a fifth faster, helpers rest for 3 s.
 
@@ -152,3 +152,20 @@ The locks were slower in all three pairs. A collateral ledger has no helpers, an
 The slowest seizure is about 60 ms later, which may be real: the old rules sometimes lent helpers to the burst of 20,000 breaches. The rule has not been timed on separate machines.
 
 A rule that was dropped on paper gave just enough threads to keep each half full. A leader sheds orders until its thread is about three quarters full, so it would settle on two threads, which gain under a tenth.
+
+## Four threads on a quiet machine
+
+These are [`worst-day`'s late crash](shorter-paths.md#on-a-quiet-machine) at `2f2eeccb2`, which has a switch for each row and timers in the runner. Times include the frame and cuts. *Filled* is the tasks' time over four times their phases'.
+
+| Three runs each | µs an order | Filled, % | Helpers' processor time, s |
+| --- | --- | --- | --- |
+| Blocks of 2 ms, two shards a thread | 1.75, 1.47, 1.48 | 68, 72, 72 | 17.7, 15.7, 16.2 |
+| Up to eight, of 32 steps or more | 1.47, 1.46, 1.54 | 74, 78, 78 | 15.2, 16.3, 16.9 |
+| Two, and helpers that never sleep | 1.74, 1.57, 1.41 | 69, 73, 74 | 19.1, 18.6, 17.5 |
+| Blocks of 10 ms, two shards a thread | 1.27, 1.10, 1.18 | 68, 76, 76 | 11.7, 11.1, 11.5 |
+| Up to eight, of 64 steps or more | 1.14, 1.08, 1.23 | 79, 83, 82 | 11.1, 10.9, 11.9 |
+
+- **Helpers that never sleep gained nothing,** so they were not kept. The benchmark runs its blocks nearly back to back, so this says little about a replica with gaps.
+- **Shards of 64 steps were kept.** They fill phases better in every run, and shortened the worst run, but the median gains only 3%, which is within the range. That size was not timed in blocks of 2 ms.
+- **What binds.** In blocks of 2 ms, 0.51 µs of 1.47 is serial, frame and cuts included. The tasks add up to 2.8, which is 0.7 for each thread, and waiting for the last of them adds 0.27.
+  In a profile of the caller on a busy host, no serial piece had over 1.2% of its samples. So 1 µs needs both a third less serial work and a third less in the tasks.

@@ -4,6 +4,7 @@
 //! waits for a helper that is asleep or has no core. See journal/threads.md.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,8 +20,10 @@ use crate::policy::{Alone, Policy, free_cores, threads_for};
 
 /// A shard has at least this many steps, or handing it over would cost more than it saves.
 const SHARD_STEPS_MIN: usize = 6;
-/// Each thread has up to this many shards, so that one which finishes early can take another's.
-const SHARDS_PER_THREAD: usize = 2;
+/// Each thread has this many shards, so that one which finishes early can take another's.
+const SHARDS_PER_THREAD: RangeInclusive<usize> = 2..=8;
+/// Each shard costs the caller about a microsecond, so a thread has more than the least only if they have this many steps.
+const LONG_SHARD_STEPS: usize = 64;
 /// A phase wakes helpers that its block did not only if it has this many steps, which are milliseconds of work.
 const LARGE_PHASE_STEPS: usize = 4_096;
 /// How long any thread spins for another, before it gives up its core.
@@ -148,7 +151,10 @@ impl Threads {
         match most / threads {
             _ if threads == 1 => 1,
             0 => most.max(1),
-            each => threads * each.min(SHARDS_PER_THREAD),
+            each => {
+                let (least, most) = SHARDS_PER_THREAD.into_inner();
+                threads * (steps / LONG_SHARD_STEPS / threads).clamp(least, most).min(each)
+            }
         }
     }
 
@@ -241,4 +247,12 @@ impl<'a> Phase<'a> {
             }
         }
     }
+}
+
+#[test]
+fn a_longer_phase_has_more_shards_up_to_eight_for_each_thread() {
+    let threads = Threads::start(4).unwrap();
+    threads.use_all();
+    let shards = [5, 20, 30, 60, 700, 1_024, 4_000].map(|steps| threads.shards(steps));
+    assert_eq!(shards, [1, 3, 4, 8, 8, 16, 32]);
 }
