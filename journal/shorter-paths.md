@@ -91,6 +91,11 @@ These are the same replay and method, with thin LTO, at a load of about 95. Ever
 | --- | --- | --- | --- |
 | The late crash | 3.50, 3.57 | 3.27, 3.36 (−6%) | 3.17, 3.26 (−9%) |
 | The same with `fine` | 3.99, 4.06 | 3.40, 3.46 (−15%) | 3.34, 3.39 (−16%) |
+| The crash of `cascade ms=2`, on one core | 7.12 | | 6.72 (−6%) |
+| The late crash of `ten-makers 0.2 ms=10`, on one core | 3.90 | | 3.59 (−8%) |
+| Twenty makers that cancel and quote, on one core | 0.78 | | 0.69 (−12%) |
+
+In `cascade` the frame still takes 1.2 µs and cuts 0.5, and the p99 block went from 6.8 ms to 6.4. Rows are no smaller. The `makers` benchmark's nearly empty blocks took 5% longer, in one run.
 
 A build took 4 to 10 minutes, so each step held several changes. The counts are of the functions that a change touches, in about 330 blocks of that replay. The two windows differ by 7% in length.
 
@@ -105,7 +110,7 @@ A build took 4 to 10 minutes, so each step held several changes. The counts are 
 | 5 | Names are compared sixteen at a time. Lists of markets have a Bloom filter. Small functions are always inlined, since the compiler took deep calls for cold. No refusal is built for an order that passes | Not told apart |
 
 Later changes are a large maker's exposure being added up once in a pass, and what a search reads being in the first nine lines of a row. A market's forced orders are also weighed in full when markets are dealt to threads.
-That weight had stopped at 21 orders, so the busiest markets shared one shard.
+That weight had stopped at 21 orders, so the busiest markets could share one shard. The first and the last of these were not timed alone.
 
 ### On a quiet machine
 
