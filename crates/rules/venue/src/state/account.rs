@@ -568,10 +568,15 @@ impl Account {
     }
 
     fn add_up_positions(&self, listings: &Listings) -> Exposure {
+        self.positions.exposure(listings, self.accrued_funding(listings))
+    }
+
+    #[inline]
+    pub fn accrued_funding(&self, listings: &Listings) -> Usd {
         let funding = self.memo.funding(listings);
         let funding = funding.unwrap_or_else(|| self.positions.accrued_funding(listings));
         debug_assert_eq!(funding, self.positions.accrued_funding(listings));
-        self.positions.exposure(listings, funding)
+        funding
     }
 
     /// The whole exposure.
@@ -617,6 +622,11 @@ impl Account {
     pub fn remember(&mut self, whole: Exposure64, listings: &Listings) {
         debug_assert_eq!(whole.wide(), self.add_up(listings));
         self.memo = Memo::of(Some(whole), listings);
+    }
+
+    #[inline(always)]
+    pub fn remembers_exposure(&self, listings: &Listings) -> bool {
+        self.memo.is_current(listings)
     }
 
     /// Has the exposure remembered until prices move.
