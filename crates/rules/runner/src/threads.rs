@@ -29,6 +29,12 @@ const SPIN_MAX: Duration = Duration::from_millis(1);
 /// blocks, so they never sleep while execution is behind.
 const SPIN_DIVISOR: u32 = 2;
 
+static LONG: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("LONG").map_or(usize::MAX, |it| it.parse().unwrap()));
+static AWAKE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("AWAKE").is_ok());
+/// Nanoseconds in phases, in their tasks, and in their longest tasks.
+pub static TIMES: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
+
 /// A pool of threads. Only the thread that started it gets their help.
 #[derive(Debug)]
 pub struct Threads {
@@ -59,7 +65,7 @@ struct Block {
 }
 
 /// A task, and then its result.
-type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<R>)>>;
+type Job<T, R> = CachePadded<Mutex<(Option<T>, Option<R>, usize)>>;
 
 impl Threads {
     /// Starts `count - 1` helpers for the calling thread, which can do this only once. Each is taken
@@ -128,7 +134,7 @@ impl Threads {
         if self.in_use() == 1 {
             state.policy.learn(steps, took);
         }
-        let spin = (took / SPIN_DIVISOR).min(SPIN_MAX);
+        let spin = if *AWAKE { SPIN_MAX * 50 } else { (took / SPIN_DIVISOR).min(SPIN_MAX) };
         self.helpers.signals.spin_micros.store(spin.as_micros() as u64, Relaxed);
     }
 
@@ -148,7 +154,7 @@ impl Threads {
         match most / threads {
             _ if threads == 1 => 1,
             0 => most.max(1),
-            each => threads * each.min(SHARDS_PER_THREAD),
+            each => threads * (steps / *LONG / threads).clamp(SHARDS_PER_THREAD, 8).min(each),
         }
     }
 
@@ -173,12 +179,18 @@ impl Threads {
             return tasks.into_iter().map(work).collect();
         }
         let jobs: Vec<Job<T, R>> =
-            tasks.into_iter().map(|task| Mutex::new((Some(task), None)).into()).collect();
+            tasks.into_iter().map(|task| Mutex::new((Some(task), None, 0)).into()).collect();
         let do_job = |place: usize| {
-            let (task, result) = &mut *jobs[place].lock();
+            let ((task, result, took), start) = (&mut *jobs[place].lock(), Instant::now());
             *result = task.take().map(&work);
+            *took = start.elapsed().as_nanos() as usize;
         };
+        let start = Instant::now();
         Phase::new(self.in_use(), jobs.len(), &do_job).run(&self.helpers);
+        TIMES[0].fetch_add(start.elapsed().as_nanos() as usize, Relaxed);
+        let mut jobs = jobs;
+        TIMES[1].fetch_add(jobs.iter_mut().map(|it| it.get_mut().2).sum(), Relaxed);
+        TIMES[2].fetch_add(jobs.iter_mut().map(|it| it.get_mut().2).max().unwrap_or(0), Relaxed);
         let results = jobs.into_iter().map(|job| job.into_inner().into_inner().1);
         results.map(|it| it.expect("every task has run")).collect()
     }

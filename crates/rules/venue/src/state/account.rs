@@ -624,11 +624,6 @@ impl Account {
         self.memo = Memo::of(Some(whole), listings);
     }
 
-    #[inline(always)]
-    pub fn remembers_exposure(&self, listings: &Listings) -> bool {
-        self.memo.is_current(listings)
-    }
-
     /// Has the exposure remembered until prices move.
     #[inline]
     pub fn remember_exposure(&mut self, listings: &Listings) {

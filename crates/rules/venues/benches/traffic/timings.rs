@@ -96,6 +96,8 @@ impl Timings {
             let [venue, frame, cuts] = parts.map(|it| 1e6 * it / orders as f64);
             let all = venue + frame + cuts;
             print!(", {all:.3} µs an order: venue {venue:.3}, frame {frame:.3}, cuts {cuts:.3}");
+            let times = runner::TIMES.each_ref().map(|it| it.swap(0, std::sync::atomic::Ordering::Relaxed) / orders);
+            print!(" {times:?}");
         }
         println!(
             "\n  {orders} orders, {refused} refused, {trades} trades, {breaches} breaches, \
