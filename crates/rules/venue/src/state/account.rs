@@ -825,6 +825,10 @@ impl Accounts {
     /// The same for only the part that valuing the account reads.
     #[inline]
     pub fn warm_for_valuing(&self, id: AccountId) {
+        static WHOLE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WHOLE").is_ok());
+        if *WHOLE {
+            return self.warm_row(id);
+        }
         let lines = std::ptr::from_ref(&self[id]).cast::<[u8; 64]>();
         (0..VALUED_LINES).for_each(|line| table::prefetch_line(lines.wrapping_add(line)));
     }
