@@ -23,9 +23,11 @@ A prototype had shown that a Safe and an AccessManager suffice, with no contract
 
 ## Tests
 
-Twenty-two stories each run on both chains, with a ledger that has no replicas. One test follows the manual on real processes, again on both.
+Twenty-four stories each run on both chains, with a ledger that has no replicas. One test follows the manual on real processes, again on both.
 
+The stories passed at their first run, so sixteen rules were taken out, one at a time. Fifteen each failed one or two stories on the simulated chain. The other was the check of the last final payment for `at_end`, which then got a story of its own.
 
+The first version checked the contracts' code and logs, and not their deployment. A founder's own constructor could have left the published code with a role that no log shows. The file now names the transactions that deployed them.
 
 The random story mixes restarts, reorgs, resends, late payments and restores to any backup. Seeds 1 to 41 balanced to the unit on the simulated chain, and seed 1 on anvil.
 
@@ -33,7 +35,8 @@ The random story mixes restarts, reorgs, resends, late payments and restores to 
 
 | | |
 | --- | --- |
-| The 22 stories, on three cores | 2 s simulated, and 29 s on anvil |
+| The stories, on three cores of a busy machine | 2 s simulated, and 29 to 48 s on anvil |
+| Gas on anvil, with the test token | 8.6 million to deploy, 59,000 for a first deposit, 106,000 for a withdrawal, and 285,000 for a refill |
 | The manual on real processes | About 25 s on either chain |
 | Installing anvil, the contracts and the test token | 5 s |
 | Code and data whose symbols name the two crates, alloy or `k256`, in a development build | 1.9 MB of 72 |
@@ -43,10 +46,12 @@ alloy is taken without its providers, signers and KZG, and the project's `ureq` 
 ## What is left
 
 - **No public chain, real consensus or real node has been tried.** On anvil `finalized` is a fixed depth. Nodes differ in how they word a refusal, and the carrier goes by those words.
-- Signers do not wait for a standby to hold a redemption. The gate's debts cover a lost one, but if its units had changed hands, the pool or the reserve bears that.
+- `--standby` is off by default, since a ledger need not have one, and it stops withdrawals while the standby is down. Without it the gate's debts cover a lost redemption, but if its units had changed hands, the pool or the reserve bears that.
 - A signer needs old state, since reports name the balances at their own block. A full node keeps too little for a restore.
 - A thief can make requests faster than a guardian cancels them, or with more data than a cancellation may carry. Only the operators' `stop` ends that, and a guardian's alert gives them a day.
 - Balances are the node's word. `eth_getProof` could prove them, given each token's storage layout.
-- A payee's code could run the float's next transaction inside its own. The reader keeps a stack for that, but the test token has no such hook.
+- A payee's code could run the float's next transaction inside its own. That is tested on made-up logs only, since the test token has no such hook.
+- A payment that was issued just before its reserve fell short gets no signatures, and holds up the other assets' payments until that is covered.
+- A restart of a guardian or a signer, and each `deposit`, read the reserve's logs from the vault's start, in calls of 10,000 blocks.
 - A signer's chain key is a file. A trustee pays by hand, from the last full statement.
 - The simulator of whole deployments has the gate with a model of the outside, and not this code.

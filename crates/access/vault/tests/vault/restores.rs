@@ -10,6 +10,7 @@ use crate::world::*;
 on_both_chains! {
     a_restore_loses_a_deposit_and_two_withdrawals_of_which_one_runs_late,
     a_node_that_is_behind_does_not_end_the_reading,
+    a_chain_whose_clock_is_ahead_is_still_read_to_its_last_payment,
     kills_reorgs_resends_and_restores_change_no_balance,
 }
 
@@ -53,6 +54,19 @@ fn a_node_that_is_behind_does_not_end_the_reading(chain: Chain) {
     world.chain.pass(2 * DAY);
     world.settle();
     assert_eq!(world.gate().progress.phase, GatePhase::Recovered);
+}
+
+fn a_chain_whose_clock_is_ahead_is_still_read_to_its_last_payment(chain: Chain) {
+    let mut world = World::funded(chain);
+    let backup = world.home.clone();
+    // That is more than one window.
+    (0..9).for_each(|_| world.withdraw("ann", 1));
+    world.settle();
+    world.restore(&backup);
+    world.confirm_gate();
+    world.settle();
+    assert_eq!(world.free("ann"), usd(991));
+    world.assert_exact();
 }
 
 /// `VAULT_SEED` picks another history.
