@@ -149,6 +149,8 @@ fn the_histories_that_once_failed_pass() {
         (&COLLAPSES, 124),
         (&history::UNSURE, 160),
         (&history::LATE_FALLS, 75),
+        (&CRASHES, 49),
+        (&CRASHES, 83),
     ] {
         let result = run(mix, Setup::NO_OVERTIME, seed, &Vec::from_iter(0..STEPS), false);
         assert_eq!(result.err(), None, "seed {seed}");

@@ -47,8 +47,6 @@ struct Pending {
 struct Sharer {
     /// The account may since have closed, and left its row to another.
     key: Key,
-    /// Its positions in doubt. Nothing can change them before their marks move.
-    sizes: Vec<(MarketId, Size)>,
     /// Oldest first.
     shares: Vec<Share>,
     /// What the sweep of the returning marks has let it off, as a bankrupt.
@@ -58,9 +56,11 @@ struct Sharer {
 }
 
 /// An account's part in the write-down with this number.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Share {
     number: u64,
+    /// Its positions in doubt then. A mark can move and stay in doubt, so a sweep may have closed them since.
+    sizes: Vec<(MarketId, Size)>,
     /// Just before it gave, with the marks that have returned since.
     balance: Usd,
     proceeds: Usd,
@@ -156,7 +156,8 @@ impl Sharer {
         pending: &'a Pending,
         returned: &'a Marks,
     ) -> impl Iterator<Item = (MarketId, Size, Usd)> + 'a {
-        self.sizes.iter().filter_map(|&(market, size)| {
+        let share = self.shares.iter().filter(|it| it.number == pending.number);
+        share.flat_map(|it| &it.sizes).filter_map(|&(market, size)| {
             let (new, old) = (mark_in(returned, market)?, mark_in(&pending.marks, market)?);
             Some((market, size, value_floor(size, new) - value_floor(size, old)))
         })
@@ -233,13 +234,13 @@ impl Corrections {
         let row = &mut self.sharers[owner.id.0];
         row.take_if(|it| it.key != key);
         let (forgiven, change) = Default::default();
-        let new = || Box::new(Sharer { key, sizes: vec![], shares: vec![], forgiven, change });
+        let new = || Box::new(Sharer { key, shares: vec![], forgiven, change });
         let sharer = row.get_or_insert_with(new);
-        sharer.sizes = sizes;
         match sharer.shares.last_mut().filter(|it| it.number == number) {
             Some(share) => share.given += given,
             None => sharer.shares.push(Share {
                 number,
+                sizes,
                 balance,
                 proceeds: proceeds.of(owner.id),
                 given,
@@ -322,8 +323,10 @@ impl Corrections {
     fn take_change(&mut self, id: AccountId, returned: &Marks) -> Usd {
         let row = &mut self.sharers[id.0];
         let Some(sharer) = row else { return Usd::ZERO };
-        sharer.sizes.retain(|it| mark_in(returned, it.0).is_none());
         sharer.shares.retain(|own| self.pending.iter().any(|it| it.number == own.number));
+        for share in &mut sharer.shares {
+            share.sizes.retain(|it| mark_in(returned, it.0).is_none());
+        }
         sharer.forgiven = Usd::ZERO;
         let change = std::mem::take(&mut sharer.change);
         row.take_if(|it| it.shares.is_empty());
