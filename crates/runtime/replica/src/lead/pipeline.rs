@@ -15,9 +15,10 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use host::{Pending, Priority};
 use strum::VariantArray;
-use wire::{Action, Command, Refusal, Signed, Stamp, Verified};
+use wire::{Action, Command, LedgerId, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
+use super::revoking::Revoker;
 use super::traders::Traders;
 use crate::attest::{Asked, HalfSigned};
 use crate::connection::{Connection, Reply};
@@ -44,6 +45,8 @@ const BATCH_GAP: u64 = 1_000;
 const BATCH_COMMANDS_ENOUGH: usize = 128;
 /// About 20 commands, which take less than a commit to check.
 const IN_PLACE_BYTES_MAX: usize = 4 << 10;
+/// A collateral ledger's blocks are three times as far apart, and none of its commands is attested.
+const COLLATERAL_IN_PLACE_BYTES_MAX: usize = 12 << 10;
 /// After a larger batch, or a bad command, everything goes to the pool for this many microseconds.
 const POOL_TIME: u64 = 100_000;
 /// A larger batch is hardly cheaper for each signature, and this one takes two milliseconds.
@@ -78,6 +81,7 @@ pub struct Pipeline {
     /// For each [`Kind`], over `unchecked` and `ready`.
     capacity: usize,
     batches_max: usize,
+    revoker: Arc<Revoker>,
     pub unchecked: Queue<Unchecked>,
     /// Those that took spare room, and whose accounts are being read.
     unproven: HashSet<Sender>,
@@ -159,10 +163,11 @@ async fn attested(
 }
 
 impl Pipeline {
-    pub fn new(capacity: usize, batches_max: usize) -> Self {
+    pub fn new(capacity: usize, batches_max: usize, revoker: Arc<Revoker>) -> Self {
         Self {
             capacity,
             batches_max,
+            revoker,
             unchecked: Queue::default(),
             unproven: HashSet::default(),
             paused: vec![],
@@ -205,7 +210,7 @@ impl Pipeline {
         self.unchecked.sort_beyond(unsorted_max, arrived_at, accounts);
         if !self.has_room(&ticket, self.capacity) {
             if !self.has_spare_room(&ticket) {
-                command.call.reply.shed();
+                self.revoker.shed(&command.call.signed.command, command.call.reply);
                 return false;
             }
             if accounts.get(&ticket.sender).is_none() {
@@ -310,7 +315,11 @@ impl Pipeline {
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
         self.gathers_until.take_if(|until| *until <= now);
-        if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
+        let in_place_max = match node.config.ledger {
+            LedgerId::VENUE => IN_PLACE_BYTES_MAX,
+            _ => COLLATERAL_IN_PLACE_BYTES_MAX,
+        };
+        if self.unchecked.bytes() > in_place_max {
             self.pool_until = now + POOL_TIME;
         }
         let is_idle = self.batches.is_empty() && self.attesting.is_empty();
@@ -364,7 +373,7 @@ impl Pipeline {
         {
             if self.stamp > expires_at {
                 // Only the log could say that it never ran, since it may be a resend.
-                call.reply.shed();
+                self.revoker.shed(&call.signed.command, call.reply);
                 continue;
             }
             oldest = oldest.min(call.arrived_at);

@@ -59,12 +59,15 @@ pub struct Metrics {
     pub signature_rechecks: Counter,
     pub trades_attested: Counter,
     pub attestations_missed: Counter,
+    pub revoked: Counter,
     pub forged_commands: Counter,
     pub connections_cut: Counter,
     /// Only an observer shows these.
     pub records: Records,
     pub old_record_bytes: Gauge,
     pub connections: Gauge,
+    pub connections_max: Gauge,
+    pub connections_refused: Counter,
     pub feeds: Gauge,
     pub waiting_bytes: Gauge,
     pub missing_keys: Gauge,
@@ -145,6 +148,7 @@ impl Metrics {
                 "attestations_missed",
                 "Batches that it led and no follower attested in time",
             ),
+            revoked: metric(add, "revoked", "Shed orders whose refusals it made final"),
             forged_commands: metric(
                 add,
                 "forged_commands",
@@ -162,6 +166,12 @@ impl Metrics {
                 "Records from before its upgrade from 0.4.0, which two observers have yet to copy",
             ),
             connections: metric(add, "connections", "Open client connections"),
+            connections_max: metric(add, "connections_max", "The most that may be open"),
+            connections_refused: metric(
+                add,
+                "connections_refused",
+                "Connections refused for want of room",
+            ),
             feeds: metric(add, "feeds", "Open feeds"),
             waiting_bytes: metric(
                 add,
