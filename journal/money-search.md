@@ -82,6 +82,11 @@ None of 20,000 histories of either mix fails under version 3. The second mix rea
 awaited, and 146,121 prices in doubt, 53,978 graces, 13,207 lapse closes, 11,753 seizures before an expiry, 7,754 orders to retire a ledger,
 4,044 closes at a delisting and 2,565 late seizures. It has no restores, repairs or frozen links.
 
+## A correction by the wrong sizes
+
+Under version 6, 2 of 150 histories of a crash corrected a write-down by the wrong amount, and the audit caught both. A suspect mark can be accepted at the mildest of its reports and stay in doubt, and its sweep closes positions.
+The venue kept one list of sizes for each account, so a second write-down replaced those that the first had gone by. Each share now has its own.
+
 ## Work in a block
 
 - Restaging adds up an account's claims that change stage together, up to its 50,000 live liens on a ledger. That cannot stop halfway,

@@ -59,7 +59,8 @@ closes nothing that paying can save. The row with 3% is nearly as good, but keep
 | Closed, and of that deleveraged, in $ millions | 4,579; 2,689 | 4,636; 2,686 |
 | The fund, in $ millions | 530.1 | 530.8 |
 
-`cascade` was not run under the old rule.
+**A small crash gains nothing.** In the drill `cascade --scale 0.01`, every account in breach may wait for the book, and is seized each time its debt has waited. The shorter wait made 12,881 seizures where there were 10,561.
+At most 1,000 accounts wait so, which bounds that cost at about 700 seizures a second, by arithmetic. The slowest took 487 ms, in one run of a debug build. The drill was not run at full size.
 
 **The fund.** In 500 `grind` histories, where collateral collapses or a link goes dark after a run of breaches, it lost $17,402 on average, against $17,567 with the second row. The worst was $162,402 under both.
 It did over $100 better in 95 of them, since positions close sooner, and over $100 worse in two, by at most $1,126.

@@ -36,7 +36,7 @@ This is the late crash at full size, in ms of each second on one thread. The run
 | The calendar and the totals by owner | 36 | 33 |
 
 - **Closes are three fifths, and mostly trades.** A forced order meets 2.5 makers. What is closed is fixed by the rules, so they get cheaper only as a trade does.
-- **The search waits for memory.** Three quarters of its samples are in fetching rows of 15 lines, for about eight suspects a breach.
+- **The search waits for memory.** Three quarters of its samples were in fetching rows of 15 lines, for about eight suspects a breach. It has [since](shorter-paths.md) fetched 9.
 - **Three tenths of the work is serial** when every phase has eight shards. It is in about fifty pieces, and the largest is copying events out of shards, at a tenth of it. So four threads cannot gain much over twofold.
 
 ## Not built
