@@ -25,6 +25,8 @@ pub struct Server {
     pub info: ServerInfo,
     /// What it said, or why it said nothing.
     pub status: Result<ReplicaStatus, String>,
+    /// An observer's runs of records and summaries, each as the block before it and its last.
+    pub held: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -72,8 +74,11 @@ impl ServerFacts {
             };
         let lists = join_all((0..KEYS).map(async |it| timeout(wait, list_of(it)).await.ok()?));
         let ask = async |(role, info): (ServerRole, ServerInfo)| {
-            let status = timeout(wait, status_of(ledger, (&info).into())).await;
-            Server { role, info, status: status.unwrap_or_else(|_| Err("it is silent".into())) }
+            let answers = timeout(wait, answers_of(ledger, role, (&info).into())).await;
+            match answers.unwrap_or_else(|_| Err("it is silent".into())) {
+                Ok((status, held)) => Server { role, info, status: Ok(status), held },
+                Err(cause) => Server { role, info, status: Err(cause), held: vec![] },
+            }
         };
         let servers = async {
             let LedgerServers { observers, feed_servers } = ledger.servers().await;
@@ -86,11 +91,24 @@ impl ServerFacts {
     }
 }
 
-async fn status_of(ledger: &Ledger, server: Endpoint) -> Result<ReplicaStatus, String> {
+async fn answers_of(
+    ledger: &Ledger,
+    role: ServerRole,
+    server: Endpoint,
+) -> Result<(ReplicaStatus, Vec<(u64, u64)>), String> {
     let (deployment, id) = ledger.origin();
     let opening = Connection::open(ledger.host(), &server, deployment, id);
-    match opening.await.map_err(|error| error.to_string())?.call(&Request::Status).await {
-        Some(Response::Status(status)) => Ok(status),
+    let connection = opening.await.map_err(|error| error.to_string())?;
+    let held = async {
+        match role {
+            ServerRole::Observer => connection.call(&Request::Held).await,
+            ServerRole::FeedServer => None,
+        }
+    };
+    let (status, held) = join(connection.call(&Request::Status), held).await;
+    let held = if let Some(Response::Held(runs)) = held { runs } else { vec![] };
+    match status {
+        Some(Response::Status(status)) => Ok((status, held)),
         Some(Response::Refused(refusal)) => Err(refusal.to_string()),
         _ => Err("it hung up".into()),
     }
@@ -119,6 +137,7 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
             "list an observer on another, by the runbook's \"Run observers\"",
         ));
     }
+    findings.extend(observers.iter().filter_map(|it| gaps(name, it, &observers)));
     let holders = |list: &&LedgerServers| lists.iter().flatten().filter(|it| it == list).count();
     let usual = lists.iter().flatten().max_by_key(holders);
     let odd = lists.iter().enumerate().filter(|(_, it)| it.is_some() && it.as_ref() != usual);
@@ -131,6 +150,35 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
         )
     }));
     findings
+}
+
+/// Names the newest gap that no observer could fill, or else the newest.
+fn gaps(name: &str, observer: &Server, all: &[&Server]) -> Option<Finding> {
+    let gaps = Vec::from_iter(observer.held.windows(2).map(|runs| (runs[0].1, runs[1].0)));
+    let is_lost = |(after, last): &&(u64, u64)| {
+        !all.iter().flat_map(|it| &it.held).any(|run| run.0 <= *after && *last <= run.1)
+    };
+    let lost = gaps.iter().rfind(is_lost);
+    let (after, last) = lost.or(gaps.last())?;
+    let others = match gaps.len() {
+        1 => String::new(),
+        count => format!(", in one of {count} gaps"),
+    };
+    Some(Finding::warning(
+        "record_gap",
+        format!(
+            "the observer of {name} at {} has no records of blocks {} to {last}{others}",
+            observer.info.client_address,
+            after.saturating_add(1)
+        ),
+        match lost {
+            Some(_) => {
+                "no observer that answers has them all, so audits and histories cannot read across \
+                 them. Start any other observer that may have them"
+            }
+            None => "wait while it copies them from another observer. If it lasts, read its log",
+        },
+    ))
 }
 
 fn server(ledger: &LedgerFacts, server: &Server) -> Option<Finding> {

@@ -12,7 +12,12 @@ fn unminted(asset: &Asset) -> Supply {
 /// Two observers that say `status`, and that every replica lists.
 fn observed(ledger: LedgerId, status: ReplicaStatus) -> ServerFacts {
     let observers = Vec::from_iter((0..2).map(|it| fixtures::observer(ledger, it).1));
-    let server = |info| Server { role: ServerRole::Observer, info, status: Ok(status.clone()) };
+    let server = |info| Server {
+        role: ServerRole::Observer,
+        info,
+        status: Ok(status.clone()),
+        held: vec![(0, 90)],
+    };
     let servers = observers.iter().cloned().map(server).collect();
     let list = LedgerServers { observers, feed_servers: vec![] };
     ServerFacts { servers, lists: vec![Some(list); KEYS] }
@@ -426,7 +431,7 @@ fn winners_bear_what_the_fund_leaves_of_a_supply_cap() {
 }
 
 #[test]
-fn observers_that_are_down_behind_or_on_one_machine_are_reported() {
+fn observers_that_are_down_behind_incomplete_or_on_one_machine_are_reported() {
     fn observers(facts: &mut Facts) -> &mut Vec<Server> {
         &mut facts.ledgers[HOME].servers.servers
     }
@@ -436,6 +441,10 @@ fn observers_that_are_down_behind_or_on_one_machine_are_reported() {
     check(|it| observers(it).iter_mut().for_each(stop), &down);
     let rewind = |it: &mut Server| it.status.as_mut().unwrap().executed.stamp = Stamp(0);
     check(|it| rewind(&mut observers(it)[1]), &["observer_lagging"]);
+    check(|it| observers(it)[0].held = vec![(40, 90)], &[]);
+    let tear = |server: &mut Server| server.held = vec![(0, 10), (20, 90)];
+    check(|it| tear(&mut observers(it)[1]), &["record_gap"]);
+    check(|it| observers(it).iter_mut().for_each(tear), &["record_gap", "record_gap"]);
     check(|it| observers(it).truncate(1), &["no_spare_observer"]);
     let huddle = |it: &mut Server| it.info.client_address = "one:1".into();
     check(|it| observers(it).iter_mut().for_each(huddle), &["no_spare_observer"]);

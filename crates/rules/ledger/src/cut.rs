@@ -1,9 +1,9 @@
 //! Saving a ledger a little at a time, while blocks go on.
 //!
 //! A cut is the state after one block. It holds the ledger's shell, the rows written since the last
-//! cut, and those of the others whose last copy is growing old. So the last [`CUTS_KEPT`] cuts of a chain hold the
-//! whole state, and nothing is ever merged. The thread that executes only encodes rows, and a
-//! [`Recorder`] hashes and writes them elsewhere.
+//! cut, and those whose last whole copy is growing old. So the last few cuts of a chain hold the whole
+//! state, and nothing is ever merged. The thread that executes only encodes rows, and a [`Recorder`]
+//! hashes and writes them elsewhere, from version 6 mostly as [`Differences`].
 //!
 //! Its bytes are its format, a header, the shell, the rows, from version 4 the [`State`] that is
 //! certified, and the hash. From version 4 that is the hash of the `State`, whose roots cover the rest.
@@ -16,19 +16,22 @@ use certified::{Draft, Forest, Source, State, Tree};
 use parking_lot::Mutex;
 use runner::Runner;
 use table::{Batch, Changes, Contents, Digest, EncodedRows, Part, Refresh, RowHashes, Unsaved};
-use table::{hash_of, in_parallel, require};
+use table::{Differences, hash_of, in_parallel, require};
 use wire::{BlockInfo, Hash, Version};
 
 use crate::backlog::empty_lanes;
 use crate::{Certifiable, Ledger, Rules};
 
-/// How many cuts in a row hold a whole state. More would make each smaller, and loading slower.
-pub const CUTS_KEPT: usize = 16;
-/// From version 6 a row has a turn in every so many cuts, and passes it if it has been saved lately.
-const ROUND_CUTS: usize = CUTS_KEPT / 2;
+/// The most cuts in a row that hold a whole state. The venue's remembered results are forgotten within so
+/// many seconds, and so are saved only once. More would make loading slower.
+pub const CUTS_KEPT: usize = 32;
+/// How many do before version 6. Release 0.4.0 may go on with such a chain, and counts on these turns.
+const WHOLE_CUTS_KEPT: usize = 16;
 /// A cut's first two bytes, where a whole state has the version of its encoding.
-const CUT_FORMAT: u16 = 3;
-/// The frame's stored tables, which come before the rules'.
+const WHOLE_ROWS_FORMAT: u16 = 3;
+/// The same for a cut that may have differences. Its header ends by saying which rows may be.
+const DIFFERENCES_FORMAT: u16 = 4;
+/// The frame's stored tables, which come before the rules'. Their rows are short-lived.
 const FRAME_TABLES: u16 = 2;
 /// How many rows one step copies, which takes about a tenth of a millisecond.
 pub(crate) const STEP_ROWS: usize = 256;
@@ -36,6 +39,8 @@ pub(crate) const STEP_ROWS: usize = 256;
 pub struct Cut {
     /// Its place in its chain, unless it is unsaved. Cut 0 holds every row.
     pub number: Option<u64>,
+    /// How many of the cuts before it are needed to load it, if it is saved.
+    pub needs: usize,
     pub block: BlockInfo,
     /// Of the whole state. It is the same on every replica, whatever its chain.
     pub hash: Hash,
@@ -45,6 +50,8 @@ pub struct Cut {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
+    #[borsh(skip)]
+    has_differences: bool,
     number: u64,
     contents: Contents,
     shell_bytes: u64,
@@ -54,6 +61,8 @@ struct Header {
 #[derive(Clone, Copy, Default)]
 pub struct Chain {
     next: u64,
+    /// How many of its last cuts hold the state.
+    kept: usize,
     /// Whether its recorder has drafted the records of every row.
     has_records: bool,
 }
@@ -65,11 +74,19 @@ pub struct Cutting {
 }
 
 struct Start {
-    number: Option<u64>,
+    saved: Option<Saved>,
     block: BlockInfo,
     contents: Contents,
     sources: &'static [Source],
     read_shell: Box<dyn FnOnce() -> (Vec<u8>, Option<Certifiable>) + Send>,
+}
+
+/// How a cut is saved.
+#[derive(Clone, Copy)]
+struct Saved {
+    number: u64,
+    needs: usize,
+    has_differences: bool,
 }
 
 /// What one step of a cut copied.
@@ -102,6 +119,7 @@ pub struct Recorder {
     chain: Chain,
     rows: RowHashes,
     unsaved: Unsaved,
+    differences: Differences,
     forest: Forest,
     /// How many trees the state had when it was loaded.
     loaded_trees: usize,
@@ -110,7 +128,7 @@ pub struct Recorder {
 }
 
 struct Running {
-    number: Option<u64>,
+    saved: Option<Saved>,
     block: BlockInfo,
     shell_hash: Digest,
     sources: &'static [Source],
@@ -147,12 +165,12 @@ impl Recorder {
         if let Some(start) = piece.start {
             self.running = Some(self.start(start, out)?);
         }
-        let &Running { number, sources, .. } = self.running.as_ref().expect("it has started");
+        let &Running { saved, sources, .. } = self.running.as_ref().expect("it has started");
         piece.rows.hash(&mut self.rows, |rows, differs| {
             let is_news = |place: usize| differs[place] || !self.chain.has_records;
             self.forest.add(draft(rows, sources, is_news)?);
-            if number.is_some() {
-                return out.write_all(rows.bytes());
+            if saved.is_some() {
+                return self.differences.write(rows, out);
             }
             self.unsaved.keep(rows);
             Ok(())
@@ -161,23 +179,24 @@ impl Recorder {
     }
 
     fn start(&mut self, start: Start, out: &mut impl Write) -> io::Result<Running> {
-        let Start { number, block, mut contents, sources, read_shell } = start;
+        let Start { saved, block, mut contents, sources, read_shell } = start;
         let (shell, certifiable) = read_shell();
         // The rows that a load has drafted must be applied before any newer copies.
         self.forest.update(sources.len());
-        if let Some(number) = number {
+        if let Some(Saved { number, has_differences, .. }) = saved {
             assert_eq!(number, self.chain.next, "a chain has no gaps");
             let unsaved = self.unsaved.add_to(&mut contents);
-            (CUT_FORMAT, Header { number, contents, shell_bytes: shell.len() as u64 })
-                .serialize(out)?;
+            self.differences.begin(&contents);
+            Header { has_differences, number, contents, shell_bytes: shell.len() as u64 }
+                .write(out)?;
             out.write_all(&shell)?;
-            unsaved.iter().try_for_each(|row| out.write_all(row))?;
+            unsaved.iter().try_for_each(|row| self.differences.write(row, out))?;
         }
-        Ok(Running { number, block, shell_hash: hash_of(&shell), sources, certifiable })
+        Ok(Running { saved, block, shell_hash: hash_of(&shell), sources, certifiable })
     }
 
     fn finish(&mut self, running: Running, out: &mut impl Write) -> io::Result<Cut> {
-        let Running { number, block, shell_hash, sources, mut certifiable } = running;
+        let Running { saved, block, shell_hash, sources, mut certifiable } = running;
         self.hash = match &mut certifiable {
             None => self.rows.digest(shell_hash),
             Some(Certifiable { state, trees, .. }) => {
@@ -187,12 +206,14 @@ impl Recorder {
                 state.hash().0
             }
         };
-        if let Some(number) = number {
+        if let Some(Saved { number, needs, .. }) = saved {
             certifiable.iter().try_for_each(|it| it.state.serialize(out))?;
             self.hash.serialize(out)?;
-            self.chain = Chain { next: number + 1, has_records: certifiable.is_some() };
+            self.chain =
+                Chain { next: number + 1, kept: needs + 1, has_records: certifiable.is_some() };
         }
-        Ok(Cut { number, block, hash: self.hash(), certifiable })
+        let (number, needs) = (saved.map(|it| it.number), saved.map_or(0, |it| it.needs));
+        Ok(Cut { number, needs, block, hash: self.hash(), certifiable })
     }
 }
 
@@ -212,21 +233,29 @@ fn draft(
 impl<R: Rules> Ledger<R> {
     /// Begins the next cut of `chain`, at the last block.
     pub fn begin_cut(&mut self, chain: &mut Chain) -> Cutting {
+        self.begin_cut_within(chain, CUTS_KEPT)
+    }
+
+    /// The same, but from version 6 no more than the last `cuts` hold the state. A chain whose cuts are far
+    /// apart needs fewer, or most of its rows would be dead.
+    pub fn begin_cut_within(&mut self, chain: &mut Chain, cuts: usize) -> Cutting {
+        assert!((2..=CUTS_KEPT).contains(&cuts));
         let number = chain.next;
         let refresh = match self.version >= Version::V6 {
             _ if number == 0 || self.lacks_records(*chain) => Refresh::All(Part::WHOLE),
-            true => Refresh::Stale(part_of(number, ROUND_CUTS)),
-            // Release 0.4.0 may go on with this chain, and counts on these turns.
-            false => Refresh::All(part_of(number, CUTS_KEPT)),
+            true => Refresh::Due { turn: part_of(number, cuts), short_lived: FRAME_TABLES },
+            false => Refresh::All(part_of(number, WHOLE_CUTS_KEPT)),
         };
-        *chain = Chain { next: number + 1, has_records: self.is_certified() };
-        self.begin(Some(number), refresh)
+        let has_differences = matches!(refresh, Refresh::Due { .. });
+        let needs = chain.kept.min(if has_differences { cuts } else { WHOLE_CUTS_KEPT } - 1);
+        *chain = Chain { next: number + 1, kept: needs + 1, has_records: self.is_certified() };
+        self.begin(Some(Saved { number, needs, has_differences }), refresh)
     }
 
     /// Begins a cut that is only hashed, so that a quiet ledger can be certified and write nothing.
     /// There is none before version 4, or until a cut has been saved under it.
     pub fn begin_unsaved_cut(&mut self, chain: Chain) -> Option<Cutting> {
-        chain.has_records.then(|| self.begin(None, Refresh::All(Part::NONE)))
+        chain.has_records.then(|| self.begin(None, Refresh::Unsaved))
     }
 
     /// Whether it can be certified only once a cut has been saved that holds every row.
@@ -242,7 +271,7 @@ impl<R: Rules> Ledger<R> {
         if self.is_certified() { self.rules.sources() } else { &[] }
     }
 
-    fn begin(&mut self, number: Option<u64>, refresh: Refresh) -> Cutting {
+    fn begin(&mut self, saved: Option<Saved>, refresh: Refresh) -> Cutting {
         self.backlog.follow(&self.links);
         let (changes, contents) = Changes::begin(self.tables(), refresh);
         let (ending, mut shell) = (self.shell_ending(), table::shell(self, Self::tables));
@@ -253,7 +282,7 @@ impl<R: Rules> Ledger<R> {
             ([wire::encode(&shell), ending].concat(), certifiable)
         });
         let (block, sources) = (self.last, self.sources());
-        Cutting { changes, start: Some(Start { number, block, contents, sources, read_shell }) }
+        Cutting { changes, start: Some(Start { saved, block, contents, sources, read_shell }) }
     }
 
     /// What follows the shell in a cut, so that the hash covers it.
@@ -275,8 +304,9 @@ impl<R: Rules> Ledger<R> {
     /// Reads either one whole state or the last cuts of a chain, oldest first, which are checked
     /// against the newest's hash. Also returns what records the next cut.
     pub fn load_parts(mut parts: Vec<impl BufRead + Send>) -> io::Result<(Self, Recorder)> {
+        let formats = [WHOLE_ROWS_FORMAT, DIFFERENCES_FORMAT].map(u16::to_le_bytes);
         if let [whole] = &mut parts[..]
-            && !whole.fill_buf()?.starts_with(&CUT_FORMAT.to_le_bytes())
+            && whole.fill_buf()?.first_chunk().is_none_or(|it| !formats.contains(it))
         {
             return Ok((Self::load(whole)?, Recorder::default()));
         }
@@ -293,11 +323,12 @@ impl<R: Rules> Ledger<R> {
             (headers.into_iter().collect::<io::Result<Vec<_>>>()?, vec![]);
         let header = read_start(newest, &mut shell)?;
         let next = header.number.saturating_add(1);
+        let kept_min = if header.has_differences { 1 } else { next.min(WHOLE_CUTS_KEPT as u64) };
         headers.push(header);
         let is_chain =
             headers.is_sorted_by(|old, new| new.number.checked_sub(1) == Some(old.number));
         require(is_chain, "the cuts are not consecutive")?;
-        require(cuts.len() as u64 >= next.min(CUTS_KEPT as u64), "an earlier cut is missing")?;
+        require(cuts.len() as u64 >= kept_min, "an earlier cut is missing")?;
 
         let mut ending = &shell[..];
         let mut ledger = Self::deserialize(&mut ending)?;
@@ -306,9 +337,7 @@ impl<R: Rules> Ledger<R> {
         let mut rows = table::load(ledger.tables(), saved.collect(), |rows| {
             draft(rows, sources, |_| true).map(|draft| forest.lock().add(draft))
         })?;
-        for Header { number, contents, .. } in &headers {
-            contents.recall(ledger.tables(), part_of(*number, ROUND_CUTS));
-        }
+        headers.iter().for_each(|it| it.contents.recall(ledger.tables()));
         let (newest, shell_hash) = (cuts.last_mut().expect("there is a newest"), hash_of(&shell));
         // The records follow from the rows, so their trees can wait for the next cut.
         let (found, has_records) = match ledger.is_certified() {
@@ -324,18 +353,37 @@ impl<R: Rules> Ledger<R> {
         require(ending == ledger.shell_ending(), "a table has another length than was hashed")?;
         ledger.backlog.refill(&mut ledger.links)?;
         ledger.reindex()?;
-        let (chain, forest) = (Chain { next, has_records }, forest.into_inner());
+        let (chain, forest) =
+            (Chain { next, kept: headers.len(), has_records }, forest.into_inner());
         let loaded_trees = sources.len();
         Ok((ledger, Recorder { chain, rows, forest, loaded_trees, hash, ..Recorder::default() }))
     }
 }
 
+impl Header {
+    fn write(&self, out: &mut impl Write) -> io::Result<()> {
+        if !self.has_differences {
+            return (WHOLE_ROWS_FORMAT, self).serialize(out);
+        }
+        (DIFFERENCES_FORMAT, self).serialize(out)?;
+        self.contents.write_differing(out)
+    }
+
+    fn read(cut: &mut impl Read) -> io::Result<Self> {
+        match u16::deserialize_reader(cut)? {
+            WHOLE_ROWS_FORMAT => Self::deserialize_reader(cut),
+            DIFFERENCES_FORMAT => {
+                let mut header = Self { has_differences: true, ..Self::deserialize_reader(cut)? };
+                header.contents.read_differing(cut).map(|()| header)
+            }
+            _ => Err(io::Error::new(Unsupported, "a cut needs a newer Tidewater")),
+        }
+    }
+}
+
 /// Reads a cut as far as its rows.
 fn read_start(cut: &mut impl Read, shell: &mut impl Write) -> io::Result<Header> {
-    if u16::deserialize_reader(cut)? != CUT_FORMAT {
-        return Err(io::Error::new(Unsupported, "a cut needs a newer Tidewater"));
-    }
-    let header = Header::deserialize_reader(cut)?;
+    let header = Header::read(cut)?;
     let copied = io::copy(&mut cut.take(header.shell_bytes), shell)?;
     require(copied == header.shell_bytes, "a cut has no whole shell").map(|()| header)
 }

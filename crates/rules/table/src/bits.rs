@@ -26,6 +26,15 @@ impl Bits {
         Self(vec![!0; len.div_ceil(WORD) as usize]).below(len)
     }
 
+    /// The places of the `items` that pass a `test`, as few do.
+    pub fn those(items: &[u8], test: impl Fn(u8) -> bool) -> Self {
+        let word = |items: &[u8]| match items.iter().fold(false, |any, it| any | test(*it)) {
+            true => items.iter().rev().fold(0, |word, it| word << 1 | u64::from(test(*it))),
+            false => 0,
+        };
+        Self(items.chunks(WORD as usize).map(word).collect())
+    }
+
     /// Makes room for the rows below `len`.
     pub fn grow(&mut self, len: u32) {
         self.0.resize(len.div_ceil(WORD) as usize, 0);
@@ -55,11 +64,14 @@ impl Bits {
         was_there
     }
 
-    /// Adds `other`'s rows, and returns those that are new.
-    pub fn add_all(&mut self, other: &Self) -> Self {
+    pub fn without(mut self, other: &Self) -> Self {
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own &= !other);
+        self
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
-        let add = |(own, other): (&mut u64, &u64)| other & !std::mem::replace(own, *own | other);
-        Self(self.0.iter_mut().zip(&other.0).map(add).collect())
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| *own |= other);
     }
 
     pub fn count(&self) -> u64 {
@@ -75,15 +87,10 @@ impl Bits {
         self.0.fill(0);
     }
 
-    /// Adds the rows of `part` that are not among `others`.
-    pub fn with_all_but(mut self, part: Part, others: &Self) -> Self {
-        let words = self.0.iter_mut().enumerate().skip(part.number).step_by(part.of);
-        words.for_each(|(place, word)| *word |= !others.0.get(place).unwrap_or(&0));
+    /// Adds the rows of `part` that it has room for.
+    pub fn with(mut self, part: Part) -> Self {
+        self.0.iter_mut().skip(part.number).step_by(part.of).for_each(|word| *word = !0);
         self
-    }
-
-    pub fn remove_part(&mut self, part: Part) {
-        self.0.iter_mut().skip(part.number).step_by(part.of).for_each(|word| *word = 0);
     }
 
     pub fn below(mut self, len: u32) -> Self {

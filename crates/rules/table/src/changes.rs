@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use runner::Runner;
 
-use crate::bits::Bits;
+use crate::bits::{Bits, NO_ROWS};
 use crate::encoded::rows_in;
 use crate::hashes::Shape;
 use crate::listed::stored_among;
@@ -22,9 +22,32 @@ pub struct Changes {
     is_finished: bool,
 }
 
-/// For each stored table, how many rows it had and which of them one [`Changes`] holds.
+/// What one [`Changes`] holds.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Contents(pub(crate) Vec<(u32, Bits)>);
+pub struct Contents {
+    /// For each stored table, how many rows it had and which of them are here.
+    pub(crate) tables: Vec<(u32, Bits)>,
+    /// For each that may have differences, the rows that are surely whole. It is stored apart, since
+    /// earlier formats lack it.
+    #[borsh(skip)]
+    pub(crate) whole: Vec<Option<Bits>>,
+}
+
+impl Contents {
+    /// Writes which rows may be [differences](crate::Differences).
+    pub fn write_differing(&self, out: &mut impl io::Write) -> io::Result<()> {
+        self.whole.serialize(out)
+    }
+
+    pub fn read_differing(&mut self, reader: &mut impl io::Read) -> io::Result<()> {
+        BorshDeserialize::deserialize_reader(reader).map(|whole| self.whole = whole)
+    }
+
+    pub(crate) fn surely_whole(&self, table: usize) -> &Bits {
+        let all = || self.tables.get(table).map_or(&NO_ROWS, |(_, rows)| rows);
+        self.whole.get(table).and_then(Option::as_ref).unwrap_or_else(all)
+    }
+}
 
 /// What one step of [`Changes`] copied.
 pub struct Batch {
@@ -39,9 +62,13 @@ impl Changes {
     pub fn begin(tables: Vec<Listed>, refresh: impl Into<Refresh>) -> (Self, Contents) {
         let refresh = refresh.into();
         let (ticket, shapes) = (Ticket::default(), Shape::of(&tables));
-        let owed = stored_among(tables).into_iter().zip(0..);
-        let owed = owed.map(|(it, number)| (it.len(), it.owe_changes(&ticket, number, refresh)));
-        let contents = Contents(owed.collect());
+        let owed = stored_among(tables).into_iter().zip(0..).zip(&shapes);
+        let owed = owed.map(|((table, number), shape)| {
+            let chosen = table.owe_changes(&ticket, (number, shape.is_numbered), refresh);
+            ((shape.len, chosen.rows), chosen.whole)
+        });
+        let (tables, whole) = owed.unzip();
+        let contents = Contents { tables, whole };
         (Self { ticket, tables: shapes.len(), shapes: Some(shapes), is_finished: false }, contents)
     }
 

@@ -5,12 +5,11 @@ use std::any::Any;
 use borsh::{BorshDeserialize, BorshSerialize};
 use runner::Runner;
 
-use crate::bits::Bits;
 use crate::changes::Buffer;
 use crate::encoded::{Encoder, append, encode_large, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::load::{Chunks, Filling};
-use crate::refresh::Fresh;
+use crate::refresh::{Ages, Chosen};
 use crate::table::Ticket;
 use crate::{Refresh, Row, Short, Table};
 
@@ -157,8 +156,9 @@ pub(crate) trait StoredTable: AnyTable {
     fn hand_over(&mut self, ticket: &Ticket, more: &mut usize) -> Option<Box<dyn Any + Send>>;
     /// Takes rows that a table of the same type handed over.
     fn fill(&mut self, rows: Box<dyn Any>);
-    fn owe_changes(&mut self, ticket: &Ticket, number: u16, refresh: Refresh) -> Bits;
-    fn fresh(&mut self) -> &mut Fresh;
+    /// `place` is its number, and whether its rows are numbered.
+    fn owe_changes(&mut self, ticket: &Ticket, place: (u16, bool), refresh: Refresh) -> Chosen;
+    fn ages(&mut self) -> &mut Ages;
     /// Hands over the changes that it owes, as `hand_over` does rows.
     fn encode(
         &mut self,
@@ -199,13 +199,13 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
         }
     }
 
-    fn owe_changes(&mut self, ticket: &Ticket, number: u16, refresh: Refresh) -> Bits {
+    fn owe_changes(&mut self, ticket: &Ticket, place: (u16, bool), refresh: Refresh) -> Chosen {
         let copy = self.copy_for_cut.unwrap_or(T::clone);
-        Table::owe_changes(self, ticket, Encoder::new(number, self.is_short, copy), refresh)
+        Table::owe_changes(self, ticket, Encoder::new(place.0, self.is_short, copy), refresh, place)
     }
 
-    fn fresh(&mut self) -> &mut Fresh {
-        Table::fresh(self)
+    fn ages(&mut self) -> &mut Ages {
+        Table::ages(self)
     }
 
     fn encode(

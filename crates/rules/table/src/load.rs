@@ -1,8 +1,8 @@
 //! Filling tables from saved [`Changes`](crate::Changes).
 //!
-//! Their contents say which holds the newest copy of each row. So each is read on a thread of its
-//! own, none is ever whole in memory, and no older copy is decoded. The newest may hold half of the
-//! rows, so threads that have finished decode rows for the others.
+//! Their contents say which holds the newest whole copy of each row. So each is read on a thread of its
+//! own, none is ever whole in memory, and no older copy is decoded. Threads that have finished decode rows
+//! for the others. A row that may have later differences is [put together](crate::rebuild) afterwards.
 
 use std::io::{self, BufRead, ErrorKind::InvalidData, Read};
 use std::sync::mpsc::{self, TrySendError};
@@ -12,9 +12,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use crate::bits::Bits;
+use crate::differences::DIFFERENCE;
 use crate::encoded::{HEADER_BYTES, Header, rows_in};
 use crate::hashes::{Digest, Shape, hash_of};
 use crate::listed::{AnyTable, stored_among};
+use crate::rebuild::{Copies, rebuild};
 use crate::table::CHUNK;
 use crate::{Contents, EncodedRows, Listed, Row, RowHashes, Short, Table};
 
@@ -29,17 +31,23 @@ pub fn load(
     saved: Vec<(&Contents, &mut (impl BufRead + Send))>,
     see: impl Fn(EncodedRows) -> io::Result<()> + Sync,
 ) -> io::Result<RowHashes> {
-    let (mut shapes, (Contents(newest), _)) =
+    let (mut shapes, (Contents { tables: newest, .. }, _)) =
         (Shape::of(&tables), saved.last().ok_or(InvalidData)?);
     require(shapes.len() == newest.len(), "the stored state has other tables")?;
     shapes.iter_mut().zip(newest).for_each(|(shape, (len, _))| shape.len = *len);
 
-    let mut found = vec![Bits::default(); shapes.len()];
-    let jobs = saved.into_iter().rev().map(|(Contents(listed), reader)| {
-        // A conversion to a later version may have replaced a table with a shorter one.
-        let kept = listed.iter().zip(&shapes).map(|((_, rows), it)| rows.clone().below(it.len));
-        let wanted = found.iter_mut().zip(kept).map(|(found, rows)| found.add_all(&rows));
-        (listed, Vec::from_iter(wanted), reader)
+    let [mut found, mut differing] = [(); 2].map(|()| vec![Bits::default(); shapes.len()]);
+    let jobs = saved.into_iter().rev().map(|(contents, reader)| {
+        let tables = contents.tables.iter().zip(&shapes).enumerate();
+        let wanted = tables.map(|(table, ((_, rows), shape))| {
+            // A conversion to a later version may have replaced a table with a shorter one.
+            let wanted = rows.clone().below(shape.len).without(&found[table]);
+            let not_whole = wanted.clone().without(contents.surely_whole(table));
+            found[table].add_all(&wanted.clone().without(&not_whole));
+            differing[table].add_all(&not_whole);
+            wanted
+        });
+        (&contents.tables, Vec::from_iter(wanted), reader)
     });
     let jobs = Vec::from_iter(jobs);
     let is_whole = |(found, shape): (&Bits, &Shape)| found.is_all(shape.len);
@@ -57,40 +65,51 @@ pub fn load(
     let waiting = Mutex::new(waiting);
     let jobs = Vec::from_iter(jobs.into_iter().map(move |job| (job, sender.clone())));
     let results = in_parallel(jobs, |((listed, wanted, reader), sender)| {
-        read_rows(reader, listed, &wanted, move |batch| match sender.try_send(batch) {
+        let hand_on = move |batch| match sender.try_send(batch) {
             Ok(()) => Ok(()),
             Err(TrySendError::Full(batch) | TrySendError::Disconnected(batch)) => decode(batch),
-        })?;
-        std::iter::from_fn(|| waiting.lock().recv().ok()).try_for_each(decode)
+        };
+        let copies = read_rows(reader, listed, (&wanted, &differing), hand_on)?;
+        std::iter::from_fn(|| waiting.lock().recv().ok()).try_for_each(decode).map(|()| copies)
     });
-    results.into_iter().collect::<io::Result<()>>()?;
+    rebuild(results.into_iter().rev().collect::<io::Result<_>>()?, decode)?;
     tables.iter_mut().zip(fillings).for_each(|(table, filling)| table.put(filling.finish()));
     Ok(hashes)
 }
 
-/// Reads each row that is `listed`, and hands on those that are `wanted` in batches.
+/// Reads each row that is `listed`. Of those that are `wanted`, it returns the `differing`, and hands on
+/// the others in batches.
 fn read_rows(
     reader: &mut impl BufRead,
     listed: &[(u32, Bits)],
-    wanted: &[Bits],
+    (wanted, differing): (&[Bits], &[Bits]),
     mut hand_on: impl FnMut(Vec<u8>) -> io::Result<()>,
-) -> io::Result<()> {
+) -> io::Result<Copies> {
     let mut unread = Vec::from_iter(listed.iter().map(|(_, rows)| rows.clone()));
-    let mut batch = Vec::with_capacity(BATCH_BYTES);
+    let (mut batch, mut copies) = (Vec::with_capacity(BATCH_BYTES), Copies::default());
     for _ in 0..unread.iter().map(Bits::count).sum() {
         let header: Header = with_next(reader, HEADER_BYTES, borsh::from_slice)?;
-        let (table, row, length) = (usize::from(header.table), header.row, header.length as usize);
+        let (row, length) = (header.row, header.length as usize);
+        let table = usize::from(header.table & !DIFFERENCE);
         require(unread.get_mut(table).is_some_and(|it| it.remove(row)), "a row is not listed")?;
-        let is_wanted = wanted.get(table).is_some_and(|rows| rows.contains(row));
-        if is_wanted && batch.len() + HEADER_BYTES + length > BATCH_BYTES {
-            hand_on(std::mem::replace(&mut batch, Vec::with_capacity(BATCH_BYTES)))?;
-        }
-        with_next(reader, length, |encoded| match is_wanted {
-            true => header.serialize(&mut batch).map(|()| batch.extend_from_slice(encoded)),
-            false => Ok(()),
+        let is_among = |tables: &[Bits]| tables.get(table).is_some_and(|rows| rows.contains(row));
+        let place = if !is_among(wanted) {
+            None
+        } else if is_among(differing) {
+            Some(copies.place_for(&header))
+        } else {
+            require(header.table & DIFFERENCE == 0, "a row is not whole")?;
+            if batch.len() + HEADER_BYTES + length > BATCH_BYTES {
+                hand_on(std::mem::replace(&mut batch, Vec::with_capacity(BATCH_BYTES)))?;
+            }
+            Some(&mut batch)
+        };
+        with_next(reader, length, |encoded| match place {
+            Some(place) => header.serialize(place).map(|()| place.extend_from_slice(encoded)),
+            None => Ok(()),
         })?;
     }
-    hand_on(batch)
+    hand_on(batch).map(|()| copies)
 }
 
 /// Uses the next `length` bytes, which are copied only if they cross the end of `reader`'s buffer.

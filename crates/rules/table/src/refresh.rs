@@ -1,17 +1,20 @@
-//! Which unchanged rows are saved again, so that their older copies can be dropped.
+//! Which rows are saved whole although they need not be, so that their older copies can be dropped.
 
-use crate::bits::{Bits, NO_ROWS};
+use crate::bits::Bits;
 use crate::listed::stored_among;
 use crate::{Contents, Listed, Part};
 
-/// The unchanged rows that one [`Changes`](crate::Changes) holds.
+/// What one [`Changes`](crate::Changes) holds beside the rows that have changed.
 #[derive(Clone, Copy)]
 pub enum Refresh {
-    /// All of this part.
+    /// Nothing, since it is only hashed.
+    Unsaved,
+    /// All of this part. Every row is saved whole.
     All(Part),
-    /// Those of this part that were saved neither in its last turn nor since. So a row goes unsaved for
-    /// two rounds at most, and one that changes in every round is never saved unchanged.
-    Stale(Part),
+    /// Enough that the last `turn.of` hold a whole copy of every row, although a numbered table's other
+    /// rows are saved as [`Differences`](crate::Differences). The rows take turns, but in the first
+    /// `short_lived` tables they wait as long as they can, since most are gone by then.
+    Due { turn: Part, short_lived: u16 },
 }
 
 impl From<Part> for Refresh {
@@ -20,41 +23,64 @@ impl From<Part> for Refresh {
     }
 }
 
-/// The rows of one table that were saved in their part's last turn or since.
+/// For each row of one table, how many changes have been saved since the last that surely held it whole.
 #[derive(Default)]
-pub(crate) struct Fresh(Bits);
+pub(crate) struct Ages(Vec<u8>);
 
-impl Fresh {
-    /// The `changed` rows and those to `refresh`, which are all about to be saved.
-    pub fn rows_to_save(&mut self, changed: Bits, refresh: Refresh, len: u32) -> Bits {
-        let rows = match refresh {
-            Refresh::All(part) => changed.with_all_but(part, &NO_ROWS),
-            Refresh::Stale(part) => changed.with_all_but(part, &self.0),
-        };
-        let rows = rows.below(len);
-        self.note(&rows, refresh);
-        rows
-    }
+/// Some rows of one table that are to be saved.
+pub(crate) struct Chosen {
+    pub rows: Bits,
+    /// Those that must be whole, unless all must.
+    pub whole: Option<Bits>,
+}
 
-    fn note(&mut self, saved: &Bits, refresh: Refresh) {
+impl Ages {
+    /// Adds those to `refresh` to the `changed` rows of the table with this `number` and `len`.
+    pub fn choose(
+        &mut self,
+        mut changed: Bits,
+        refresh: Refresh,
+        (number, len, is_numbered): (u16, u32, bool),
+    ) -> Chosen {
+        let mut due = Bits::default();
         match refresh {
-            // These turns are of other parts, so they say nothing about a row's age in turns.
-            Refresh::All(part) if part.of > 1 => self.0.clear(),
-            Refresh::All(_) => _ = self.0.add_all(saved),
-            Refresh::Stale(part) => {
-                self.0.remove_part(part);
-                self.0.add_all(saved);
+            Refresh::Unsaved => return Chosen { rows: changed.below(len), whole: None },
+            Refresh::All(part) => changed = changed.with(part),
+            Refresh::Due { turn, short_lived } => {
+                self.0.resize(len as usize, u8::MAX);
+                due = Bits::those(&self.0, |age| usize::from(age) + 1 >= turn.of);
+                if number >= short_lived {
+                    due = due.with(turn).below(len);
+                }
+                changed.add_all(&due);
             }
         }
+        let has_differences = is_numbered && matches!(refresh, Refresh::Due { .. });
+        let chosen = Chosen { rows: changed.below(len), whole: has_differences.then_some(due) };
+        self.note(chosen.whole.as_ref().unwrap_or(&chosen.rows), len);
+        chosen
+    }
+
+    /// Makes every row due.
+    pub fn forget(&mut self) {
+        self.0.clear();
+    }
+
+    fn note(&mut self, whole: &Bits, len: u32) {
+        self.0.resize(len as usize, u8::MAX);
+        self.0.iter_mut().for_each(|age| *age = age.saturating_add(1));
+        let mut whole = whole.clone().below(len);
+        std::iter::from_fn(|| whole.pop()).for_each(|row| self.0[row as usize] = 0);
     }
 }
 
 impl Contents {
-    /// Tells `tables`, which were just loaded, that these rows were saved in the turn of `part`. Call it
-    /// for a whole round, oldest first. Without it, the next round saves every row.
-    pub fn recall(&self, tables: Vec<Listed>, part: Part) {
-        for (table, (_, rows)) in stored_among(tables).into_iter().zip(&self.0) {
-            table.fresh().note(rows, Refresh::Stale(part));
+    /// Tells `tables`, which were just loaded, that these rows were saved. Call it for all that they were
+    /// loaded from, oldest first. Without it, every row is due.
+    pub fn recall(&self, tables: Vec<Listed>) {
+        for (number, table) in stored_among(tables).into_iter().enumerate() {
+            let (len, whole) = (table.len(), self.surely_whole(number));
+            table.ages().note(whole, len);
         }
     }
 }

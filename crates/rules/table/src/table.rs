@@ -11,7 +11,7 @@ use runner::Runner;
 use crate::bits::{Bits, NO_ROWS};
 use crate::encoded::{Encoder, encode_or_copy};
 use crate::lent::{Duties, Owed};
-use crate::refresh::Fresh;
+use crate::refresh::{Ages, Chosen};
 use crate::{Lent, Refresh, Writes, prefetch};
 
 /// Rows are allocated this many at a time and never move, so growing never pauses a block.
@@ -49,7 +49,7 @@ struct Tracking<T> {
     settled: Bits,
     /// The rows written since the changes were last captured.
     dirty: Bits,
-    fresh: Fresh,
+    ages: Ages,
     readers: Vec<Reader<T>>,
     /// Each follower's ticket, and the rows written since it last asked.
     followers: Vec<(Weak<()>, Bits)>,
@@ -95,8 +95,8 @@ struct Undo<T> {
 
 impl<T> Default for Tracking<T> {
     fn default() -> Self {
-        let (settled, dirty, fresh, readers, followers) = Default::default();
-        Self { is_tracked: false, settled, dirty, fresh, readers, followers, undo: None }
+        let (settled, dirty, ages, readers, followers) = Default::default();
+        Self { is_tracked: false, settled, dirty, ages, readers, followers, undo: None }
     }
 }
 
@@ -268,17 +268,18 @@ impl<T: Row> Table<T> {
         ticket: &Ticket,
         encoder: Encoder<T>,
         refresh: Refresh,
-    ) -> Bits {
+        (number, is_numbered): (u16, bool),
+    ) -> Chosen {
         self.track();
         let changed = std::mem::take(&mut self.tracking.dirty);
-        let owed = self.tracking.fresh.rows_to_save(changed, refresh, self.len);
+        let owed = self.tracking.ages.choose(changed, refresh, (number, self.len, is_numbered));
         self.grow_bits();
-        self.owe(ticket, owed.clone(), Some(encoder));
+        self.owe(ticket, owed.rows.clone(), Some(encoder));
         owed
     }
 
-    pub(crate) fn fresh(&mut self) -> &mut Fresh {
-        &mut self.tracking.fresh
+    pub(crate) fn ages(&mut self) -> &mut Ages {
+        &mut self.tracking.ages
     }
 
     /// The rows written since `ticket` last asked, or every row if it never has.
@@ -300,8 +301,9 @@ impl<T: Row> Table<T> {
         }
     }
 
-    /// Puts every row in the next changes that are captured.
+    /// Puts every row in the next changes that are captured, whole.
     pub fn mark_all_dirty(&mut self) {
+        self.tracking.ages.forget();
         self.tracking.dirty = Bits::all(self.len);
         self.grow_bits();
     }

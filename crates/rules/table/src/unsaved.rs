@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 
 use crate::encoded::{HEADER_BYTES, rows_in};
-use crate::{Contents, EncodedRows, Part};
-
-impl Part {
-    /// No row but those that have changed.
-    pub const NONE: Self = Self { number: usize::MAX, of: 1 };
-}
+use crate::{Contents, EncodedRows};
 
 /// The newest copy of each, with its header, by table and row.
 #[derive(Default)]
 pub struct Unsaved(BTreeMap<(u16, u32), Vec<u8>>);
+
+pub struct UnsavedRows(BTreeMap<(u16, u32), Vec<u8>>);
+
+impl UnsavedRows {
+    pub fn iter(&self) -> impl Iterator<Item = EncodedRows<'_>> {
+        self.0.values().map(|row| EncodedRows(row))
+    }
+}
 
 impl Unsaved {
     pub fn keep(&mut self, rows: EncodedRows) {
@@ -24,7 +27,7 @@ impl Unsaved {
     }
 
     /// Adds the rows that `contents` lacks to it, and returns them. It has newer copies of the others.
-    pub fn add_to(&mut self, Contents(tables): &mut Contents) -> Vec<Vec<u8>> {
+    pub fn add_to(&mut self, Contents { tables, .. }: &mut Contents) -> UnsavedRows {
         let mut kept = std::mem::take(&mut self.0);
         kept.retain(|&(table, row), _| {
             let Some((len, rows)) = tables.get_mut(usize::from(table)) else { return false };
@@ -35,6 +38,6 @@ impl Unsaved {
             }
             is_lacking
         });
-        kept.into_values().collect()
+        UnsavedRows(kept)
     }
 }

@@ -173,6 +173,8 @@ pub enum Request {
     /// From a listed feed server to a replica. Answered by `Events` for every block numbered above
     /// `after`. They begin with the replica's newest block if it has none such yet, or no longer all.
     Events { after: Option<u64> },
+    /// To an observer. Answered by `Held`.
+    Held,
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -282,6 +284,8 @@ pub enum Response {
     Accepted,
     Fingerprint(Fingerprint),
     Events(BlockEvents),
+    /// The newest runs of blocks that have records or summaries, as in [`Kept::records`].
+    Held(Vec<(u64, u64)>),
 }
 
 impl Response {

@@ -71,7 +71,17 @@ impl Store {
     ///
     /// `synced` is called on the log's thread, and must not block.
     pub fn append(&self, entries: Vec<Entry>, synced: impl FnOnce(Result<()>) + Send + 'static) {
-        self.change(Box::new(synced), |view| {
+        self.append_lazily(entries, synced);
+        self.start_writing();
+    }
+
+    /// The same, but they stay in memory until any other change is made, such as a [`flush`](Self::flush).
+    pub fn append_lazily(
+        &self,
+        entries: Vec<Entry>,
+        synced: impl FnOnce(Result<()>) + Send + 'static,
+    ) {
+        self.enqueue(Box::new(synced), |view| {
             let mut appended = Vec::with_capacity(entries.len());
             for entry in entries {
                 let index = entry.id.index;
@@ -87,6 +97,12 @@ impl Store {
             }
             Change::Append(appended)
         });
+    }
+
+    /// Has new segments begin as holes, and not as zeros. That halves what a growing log writes, and
+    /// doubles the time of its syncs.
+    pub fn write_no_zeros(&self) {
+        self.janitor.submit(|janitor| janitor.writes_zeros = false);
     }
 
     pub fn save_vote(&self, vote: Vec<u8>) -> Synced {
@@ -333,18 +349,22 @@ impl Store {
 
     fn synced(&self, change: impl FnOnce(&mut View) -> Change) -> Synced {
         let (sender, receiver) = oneshot::channel();
-        self.change(Box::new(move |result| drop(sender.send(result))), change);
+        self.enqueue(Box::new(move |result| drop(sender.send(result))), change);
+        self.start_writing();
         Synced(receiver)
     }
 
-    fn change(&self, completion: Completion, change: impl FnOnce(&mut View) -> Change) {
+    fn enqueue(&self, completion: Completion, change: impl FnOnce(&mut View) -> Change) {
         let mut view = self.shared.view.lock();
         let change = change(&mut view);
         view.queue.push((change, completion));
-        let first_in_queue = view.queue.len() == 1;
-        view.waiting_since.extend(first_in_queue.then(|| self.shared.clock.boot_micros()));
-        drop(view);
-        if first_in_queue {
+    }
+
+    fn start_writing(&self) {
+        let mut view = self.shared.view.lock();
+        if !view.queue.is_empty() && !std::mem::replace(&mut view.is_queue_due, true) {
+            view.waiting_since.push_back(self.shared.clock.boot_micros());
+            drop(view);
             self.writer.submit(Writer::drain);
         }
     }

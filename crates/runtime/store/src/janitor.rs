@@ -24,6 +24,7 @@ pub(crate) struct Janitor {
     folder: Arc<dyn Folder>,
     random: Random,
     options: Options,
+    pub(crate) writes_zeros: bool,
     blanks: Vec<String>,
     filling: Option<Filling>,
 }
@@ -37,7 +38,7 @@ struct Filling {
 
 impl Janitor {
     pub(crate) fn new(folder: Arc<dyn Folder>, random: Random, options: Options) -> Self {
-        Self { folder, random, options, blanks: Vec::new(), filling: None }
+        Self { folder, random, options, writes_zeros: true, blanks: Vec::new(), filling: None }
     }
 
     /// An empty segment of at least `bytes`.
@@ -72,6 +73,9 @@ impl Janitor {
             self.filling = Some(Filling { file: self.folder.create(&name)?, name, filled: 0 });
         }
         let Some(Filling { file, filled, .. }) = &mut self.filling else { return Ok(()) };
+        if !self.writes_zeros {
+            return Ok(file.resize(bytes)?);
+        }
         let zeros = vec![0; bytes.min(FILL_WRITE_BYTES) as usize];
         while *filled < bytes {
             let end = bytes.min(*filled + FILL_WRITE_BYTES);

@@ -79,6 +79,7 @@ pub(crate) fn recover(
         state: state.clone(),
         snapshot: None,
         queue: Vec::new(),
+        is_queue_due: false,
         waiting_since: Default::default(),
         last_part,
     };

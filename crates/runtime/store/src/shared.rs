@@ -38,6 +38,8 @@ pub(crate) struct View {
     pub(crate) state: State,
     pub(crate) snapshot: Option<Snapshot>,
     pub(crate) queue: Vec<(Change, Completion)>,
+    /// Whether the log's thread has been told to write `queue`.
+    pub(crate) is_queue_due: bool,
     /// When each batch that is being written or queued began to wait, in boot-time microseconds.
     pub(crate) waiting_since: VecDeque<u64>,
     /// The highest number that any part of a snapshot has had.

@@ -58,7 +58,10 @@ impl Writer {
     /// Writes and completes every waiting change.
     pub(crate) fn drain(&mut self) {
         let shared = self.shared.clone();
-        let queue = std::mem::take(&mut shared.view.lock().queue);
+        let mut view = shared.view.lock();
+        let queue = std::mem::take(&mut view.queue);
+        view.is_queue_due = false;
+        drop(view);
         let (changes, completions): (Vec<_>, Vec<_>) = queue.into_iter().unzip();
         let has_started = shared.repair.lock().is_none();
         let result = shared.guard(|| match has_started {

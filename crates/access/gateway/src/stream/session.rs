@@ -304,6 +304,7 @@ impl Session {
             | Request::Identify { .. }
             | Request::Kept(_)
             | Request::Fingerprints
+            | Request::Held
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }

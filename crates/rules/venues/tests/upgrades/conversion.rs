@@ -263,7 +263,7 @@ fn the_first_cut_after_the_conversion_to_version_6_holds_every_row_that_has_move
     let mut hashes = RowHashes::default();
     for version in [Version::V5, Version::V6] {
         venue.convert_to(version);
-        let (mut changes, _) = Changes::begin(venue.tables(), Part::NONE);
+        let (mut changes, _) = Changes::begin(venue.tables(), table::Refresh::Unsaved);
         changes.step(venue.tables(), usize::MAX).store(&mut hashes, &mut std::io::sink()).unwrap();
     }
     assert_eq!(hashes.digest(Default::default()), stored(&mut venue).1);

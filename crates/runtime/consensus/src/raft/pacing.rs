@@ -13,8 +13,8 @@ const SPREAD: Duration = Duration::from_millis(350);
 const GAP_MAX: Duration = Duration::from_millis(6);
 
 /// Writes one part after another.
-#[derive(Default)]
 pub(crate) struct Pacer {
+    pub spread: Duration,
     running: Option<(PartDraft, Pace)>,
     /// How many the last part had, and so about how many the next will.
     slices: u32,
@@ -23,6 +23,12 @@ pub(crate) struct Pacer {
 struct Pace {
     began: Instant,
     slices: u32,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self { spread: SPREAD, running: None, slices: 0 }
+    }
 }
 
 impl Pacer {
@@ -41,9 +47,9 @@ impl Pacer {
             }
         };
         draft.add(bytes);
-        let gap = GAP_MAX.min(SPREAD / self.slices.max(1));
+        let gap = GAP_MAX.min(self.spread / self.slices.max(1));
         while draft.has_slice() {
-            sleep_until(pace.began + SPREAD.min(gap * pace.slices)).await;
+            sleep_until(pace.began + self.spread.min(gap * pace.slices)).await;
             draft = worker.run(|_| draft.write_slice().map(|()| draft)).await?;
             pace.slices += 1;
         }

@@ -1,7 +1,7 @@
 //! A standby's store: the founding state or a snapshot that two replicas have signed, and the committed
 //! entries after it.
 //!
-//! Entries are synced as they arrive and executed afterwards, so slow execution loses nothing. The
+//! Entries are stored as they arrive and executed afterwards, so slow execution loses nothing. The
 //! standby writes its own cuts, and one becomes its snapshot once replicas have signed the same hash.
 
 use std::collections::VecDeque;
@@ -9,14 +9,16 @@ use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use host::tls::PublicKey;
 use host::{Host, Worker};
 use parking_lot::Mutex;
 use store::{Header, OnLoss, Snapshot, SnapshotCopy, Store};
 use tokio::sync::{Semaphore, watch};
+use tokio::time::sleep;
 
 use super::Shipment;
 use crate::disk::folder;
@@ -29,10 +31,18 @@ use crate::{Cut, Member, Position, SEATS, Saved, Seat, StartError, StateMachine,
 const UNSYNCED_BYTES_MAX: usize = 32 << 20;
 /// How much of the log goes to the state machine at a time.
 const APPLIED_BYTES_MAX: u64 = 1 << 20;
-/// With this much log after its snapshot, a standby cannot keep up. See [`WhenBehind`].
+/// With this much log after its snapshot, a standby cannot keep up. See [`Purpose`].
 const UNCHECKED_BYTES_MAX: u64 = 1 << 30;
 /// How many signed hashes may wait for execution to reach them.
 const HEADERS_MAX: usize = 4096;
+/// For [`Purpose::Records`], entries wait this long to be written, or until they have this many bytes. A
+/// replica's log on the same disk may have to wait for those.
+const LAZY_GAP: Duration = Duration::from_millis(200);
+const LAZY_BYTES_MAX: usize = 512 << 10;
+/// They are executed in batches this far apart, so that blocks share their wake-ups.
+const BATCH_GAP: Duration = Duration::from_millis(30);
+/// And its parts, which are rare and large, are written over up to this long.
+const RARE_PART_SPREAD: Duration = Duration::from_secs(4);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
@@ -68,17 +78,21 @@ impl From<io::Error> for Fault {
     }
 }
 
-/// How a copy's disk is bounded while its execution is far behind its log.
+/// What a copy is mainly for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WhenBehind {
-    /// It is given up for a new seed, so that the backup stays recent.
-    Reseed,
-    /// It takes no more log until execution has caught up, so that every block is executed.
-    Wait,
+pub enum Purpose {
+    /// Entries are synced as they arrive. A copy that is far behind in executing is given up for a new
+    /// seed, so that the backup stays recent.
+    Backup,
+    /// Every block is to be executed, so one that is far behind takes no more log until it has caught up.
+    /// The replicas hold the log until it is synced, so that is done lazily.
+    Records,
 }
 
 pub struct Mirror {
-    when_behind: WhenBehind,
+    purpose: Purpose,
+    /// The bytes of the entries that wait in memory for [`LAZY_GAP`].
+    lazy_bytes: AtomicUsize,
     takes_unhashed: AtomicBool,
     /// The next entry to be executed, once a state has been loaded.
     next: watch::Sender<u64>,
@@ -103,7 +117,7 @@ impl Mirror {
         path: &Path,
         group: String,
         synced: Option<Position>,
-        when_behind: WhenBehind,
+        purpose: Purpose,
     ) -> Result<Self, Fault> {
         let (disk, folder) = (host.disk.clone(), path.to_owned());
         let header = host.compute(move || Header::read(&*disk.folder(&folder)?)).await?;
@@ -113,11 +127,15 @@ impl Mirror {
         }
         let on_loss = synced.map_or(OnLoss::Repair, |it| OnLoss::Refuse { reaching: it.stored() });
         let store = folder::open_with(host, path, None, on_loss).await?.store;
+        if purpose == Purpose::Records {
+            store.write_no_zeros();
+        }
         let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
         let (headers, received, checked, next, takes_unhashed) = Default::default();
         let unsynced = unsynced.into();
         Ok(Self {
-            when_behind,
+            purpose,
+            lazy_bytes: 0.into(),
             takes_unhashed,
             next,
             group,
@@ -192,7 +210,7 @@ impl Mirror {
 
     /// Waits until all of its log has gone to the state machine, if every block is to be executed.
     pub async fn drain(&self) {
-        if let Some(last) = self.last().filter(|_| self.when_behind == WhenBehind::Wait) {
+        if let Some(last) = self.last().filter(|_| self.purpose == Purpose::Records) {
             drop(self.next.subscribe().wait_for(|next| *next > last.index).await);
         }
     }
@@ -205,6 +223,11 @@ impl Mirror {
     /// The last entry after which its state had a hash that two replicas signed.
     pub fn checked(&self) -> Option<Position> {
         *self.checked.lock()
+    }
+
+    /// About how much [`verify`](Self::verify) reads.
+    pub fn bytes(&self) -> u64 {
+        self.store.bytes_from(0) + self.store.snapshot().map_or(0, |it| it.size())
     }
 
     /// How much log a restore would have to execute.
@@ -257,7 +280,7 @@ impl Mirror {
 
     async fn keep_within_bound(&self) -> Result<(), Fault> {
         let mut excess = self.unchecked_bytes();
-        if self.when_behind == WhenBehind::Wait && self.checked().is_some() {
+        if self.purpose == Purpose::Records && self.checked().is_some() {
             let has_room = |next: &u64| self.store.bytes_from(*next) <= UNCHECKED_BYTES_MAX;
             drop(self.next.subscribe().wait_for(has_room).await);
             // No snapshot can be had before the oldest header, however much log leads to that.
@@ -303,13 +326,33 @@ impl Mirror {
         let room = room.await.expect("it is never closed");
         self.mark(last.term)?;
         let entry = |it: Record| store::Entry { id: it.position.stored(), payload: it.payload };
-        self.store.append(records.into_iter().map(entry).collect(), move |result| {
+        let entries = records.into_iter().map(entry).collect();
+        let synced = move |result: store::Result<()>| {
             drop(room);
             if result.is_ok() {
                 synced();
             }
-        });
+        };
+        let may_wait = self.purpose == Purpose::Records && self.checked().is_some();
+        if may_wait && self.lazy_bytes.fetch_add(bytes, Relaxed) + bytes < LAZY_BYTES_MAX {
+            self.store.append_lazily(entries, synced);
+        } else {
+            self.lazy_bytes.store(0, Relaxed);
+            self.store.append(entries, synced);
+        }
         Ok(())
+    }
+
+    /// Writes the entries that were appended lazily.
+    async fn keep_syncing(&self) -> Result<Infallible, Fault> {
+        let mut received = self.received.subscribe();
+        loop {
+            sleep(LAZY_GAP).await;
+            self.lazy_bytes.store(0, Relaxed);
+            received.mark_unchanged();
+            self.store.flush().await?;
+            drop(received.changed().await);
+        }
     }
 
     /// Keeps the mark of a backup in the log's last term, in case the folder is put in place by hand.
@@ -326,7 +369,10 @@ impl Mirror {
             let mut received = self.received.subscribe();
             drop(received.wait_for(|()| self.store.snapshot().is_some()).await);
             let file = self.store.snapshot().expect("a store keeps its snapshot");
-            let (chain, cuts) = Chain::new(&file, watch::channel(vec![]).1);
+            let (mut chain, cuts) = Chain::new(&file, watch::channel(vec![]).1);
+            if self.purpose == Purpose::Records {
+                chain.pacer.spread = RARE_PART_SPREAD;
+            }
             let (saved, position) = (Saved::from(&file), Position::from(file.last()));
             drop(file);
             machine.restore(saved, cuts).await.map_err(|error| match error.kind() {
@@ -337,6 +383,7 @@ impl Mirror {
             tokio::select! {
                 ended = self.apply(machine, position.index + 1) => ended,
                 ended = self.keep_cuts(chain) => ended,
+                ended = self.keep_syncing(), if self.purpose == Purpose::Records => ended,
             }
         };
         tokio::select! {
@@ -355,10 +402,14 @@ impl Mirror {
             self.next.send_replace(next);
             let stored = self.store.read(next..u64::MAX, APPLIED_BYTES_MAX).await?;
             next += stored.len() as u64;
-            match stored.is_empty() {
-                true => drop(received.changed().await),
-                false => machine.apply(folder::decode_entries(stored)?).await,
+            if stored.is_empty() {
+                drop(received.changed().await);
+                continue;
             }
+            let is_all = self.store.id_at(next).is_none();
+            let rest = (is_all && self.purpose == Purpose::Records).then(|| sleep(BATCH_GAP));
+            machine.apply(folder::decode_entries(stored)?).await;
+            OptionFuture::from(rest).await;
         }
     }
 

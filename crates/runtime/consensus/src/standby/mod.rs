@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use store::{Header, Manifest};
 
-pub use mirror::{Fault, Mirror, WhenBehind};
+pub use mirror::{Fault, Mirror, Purpose};
 pub use shipper::{Shipped, Shipper, Unshipped};
 
 use crate::format::Record;

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use host::simulated::DiskImage;
-use tidewater_consensus::standby::{Mirror, Shipper, Unshipped, WhenBehind};
+use tidewater_consensus::standby::{Mirror, Purpose, Shipper, Unshipped};
 use tidewater_consensus::{HeldBound, Observers, Position, Seat, Tuning, skip_terms};
 use tokio::time::sleep;
 
@@ -58,7 +58,7 @@ async fn shipped(group: &Group, seat: Seat, after: Position) -> (usize, Option<U
 /// The seed's position and all blocks, once a new mirror has executed what `shipper` sends from `seat`.
 async fn copy(group: &Group, seat: Seat, mut shipper: Shipper) -> (Position, Vec<String>) {
     let site = group.world.machine(&format!("observer-{seat}")).start();
-    let mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None, WhenBehind::Wait)
+    let mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None, Purpose::Records)
         .await
         .unwrap();
     let (state, end, keys) =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use host::Host;
-use tidewater_consensus::standby::{Fault, Mirror, Unshipped, WhenBehind};
+use tidewater_consensus::standby::{Fault, Mirror, Purpose, Unshipped};
 use tidewater_consensus::{Position, Seat, StateMachine, read_folder};
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +19,7 @@ async fn open(host: &Host) -> Mirror {
 }
 
 async fn reopen(host: &Host, synced: Option<Position>) -> Result<Mirror, Fault> {
-    Mirror::open(host, Path::new(COPY), "test".into(), synced, WhenBehind::Reseed).await
+    Mirror::open(host, Path::new(COPY), "test".into(), synced, Purpose::Backup).await
 }
 
 fn list() -> List {

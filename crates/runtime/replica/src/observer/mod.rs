@@ -102,6 +102,7 @@ async fn start<R: Rules>(
     let (stopping, doubted) = (observer.clone(), archive.clone());
     let observing = Observing {
         identity: config.identity.public(),
+        number,
         outvoted: verdicts,
         on_fault: Box::new(move |fault, checked| stopping.note_fault(fault, checked, &doubted)),
     };

@@ -49,6 +49,11 @@ impl Handler for Session {
             Request::QueryAfter { query, block } => {
                 reads.query_after(reply, query, block, self.calls.question(bytes).await);
             }
+            Request::Held => {
+                let mut runs = archive.held_through(u64::MAX);
+                runs.drain(..runs.len().saturating_sub(wire::KEPT_RANGES_MAX));
+                reply.send(Response::Held(runs));
+            }
             Request::Records { after } => self.calls.stream(&reply, sender().records(after)),
             Request::Summaries { after, restored } => {
                 self.calls.stream(&reply, sender().summaries(after, restored));

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use wire::{Deployment, LedgerId, ReplicaId, SecretKey};
 
 use crate::Config;
-use crate::execute::{Machine, Outputs};
+use crate::execute::{Machine, Outputs, Saver};
 
 /// A replica's configuration, for a process that holds no seat and no link key.
 pub fn config_for_execution(
@@ -33,11 +33,11 @@ pub fn config_for_execution(
 pub async fn start<R: Rules>(
     host: &Host,
     config: &Config,
-    outputs: Outputs,
+    (outputs, saver): (Outputs, Saver),
     tasks: &mut JoinSet<()>,
 ) -> Machine<R> {
     let machine = Machine::new(host, config, outputs);
-    machine.delay_cuts();
+    machine.cut_as(saver);
     machine.rechecks().recall().await;
     tasks.spawn(machine.rechecks().keep());
     tasks.spawn(machine.copy_between_blocks());

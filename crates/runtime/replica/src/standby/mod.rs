@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use consensus::standby::{Fault, Mirror, WhenBehind};
+use consensus::standby::{Fault, Mirror, Purpose};
 use consensus::{Position, Status, has_skipped};
 use host::Host;
 use ledger::Rules;
@@ -28,7 +28,7 @@ pub(crate) use self::executor::config_for_execution;
 use self::folder::Folder;
 pub(crate) use self::metrics::Metrics;
 use self::source::Source;
-use crate::execute::{Machine, Outputs};
+use crate::execute::{Machine, Outputs, Saver};
 use crate::{Error, monitor};
 
 /// How often the folder notes its last block.
@@ -39,6 +39,8 @@ const SEEDING_GAP: Duration = Duration::from_millis(100);
 const VERIFYING_GAP: Duration = Duration::from_secs(10);
 /// A slow reading lengthens the pause to this many times its own length, up to 200 s, to leave the disk to the log.
 const VERIFYING_GAP_TIMES: u32 = 20;
+/// An observer may share its disk with a replica, so it reads back no more than this many bytes a second.
+const OBSERVER_VERIFIED_BYTES: u64 = 2 << 20;
 
 pub struct Config {
     pub deployment: Arc<Deployment>,
@@ -71,6 +73,8 @@ pub(crate) type OnFault = Box<dyn Fn(&Fault, Option<Position>) + Send + Sync>;
 /// What an observer needs of its standby, which then executes every block that it can get.
 pub(crate) struct Observing {
     pub identity: Key,
+    /// Its place in the list.
+    pub number: usize,
     /// Brings a block at which three replicas had another hash.
     pub outvoted: mpsc::Receiver<u64>,
     pub on_fault: OnFault,
@@ -122,7 +126,10 @@ impl<R: Rules> Standby<R> {
         let metrics = Arc::new(Metrics::new(host.clone()));
         let status = watch::Sender::new(Status::default());
         outputs.status.get_or_init(|| status.subscribe());
-        let machine = executor::start(host, config, outputs, tasks).await;
+        let saver = observing.as_ref().map_or(Saver::Standby, |it| Saver::Observer {
+            offset: 5 * it.number as u64 + config.ledger.index() as u64,
+        });
+        let machine = executor::start(host, config, (outputs, saver), tasks).await;
         let mut source = Source::new(host, config, status, metrics.clone())?;
         if observing.is_some() {
             source.seed_early::<R>(config);
@@ -173,9 +180,9 @@ impl<R: Rules> Standby<R> {
         number: u64,
         synced: Option<Position>,
     ) -> Result<Option<Arc<Copy>>, Error> {
-        let when_behind = self.observing.as_ref().map_or(WhenBehind::Reseed, |_| WhenBehind::Wait);
+        let purpose = self.observing.as_ref().map_or(Purpose::Backup, |_| Purpose::Records);
         let (path, group) = (self.folder.copy(number), self.group.clone());
-        match Mirror::open(&self.host, &path, group, synced, when_behind).await {
+        match Mirror::open(&self.host, &path, group, synced, purpose).await {
             Ok(mirror) => {
                 Ok(Some(Arc::new(Copy { number, mirror, synced: watch::Sender::new(None) })))
             }
@@ -200,7 +207,7 @@ impl<R: Rules> Standby<R> {
             }
             tokio::try_join!(
                 keep_noting(folder, copy),
-                keep_verifying(folder, copy, metrics),
+                keep_verifying(folder, copy, metrics, own.is_some()),
                 delete_if_contained(folder, (&ledger, own), outgoing, copy),
             )
         };
@@ -318,11 +325,18 @@ async fn keep_verifying(
     folder: &Folder,
     copy: &Copy,
     metrics: &Metrics,
+    is_observer: bool,
 ) -> Result<Infallible, Fault> {
     let mut took = Duration::ZERO;
     loop {
         metrics.retained.set(folder.count_retained().await? as i64);
+        let rested = Instant::now();
         sleep(VERIFYING_GAP.max(took * VERIFYING_GAP_TIMES)).await;
+        while is_observer
+            && rested.elapsed().as_secs() < copy.mirror.bytes() / OBSERVER_VERIFIED_BYTES
+        {
+            sleep(VERIFYING_GAP).await;
+        }
         let began = Instant::now();
         copy.mirror.verify().await?;
         // A restore needs the note and the link too.

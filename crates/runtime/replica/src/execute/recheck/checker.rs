@@ -4,10 +4,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{self, Either, Ready};
+use futures::FutureExt;
+use futures::future::{self, BoxFuture, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use wire::{Block, LogEntry, QUORUM, Refusal, Sifted, Signed, Verified};
 
 use super::verdicts::Verdicts;
@@ -24,6 +25,8 @@ const INLINE_SIGNATURES_MAX: usize = 16;
 const BATCH_COMMANDS_MIN: usize = 96;
 /// The most jobs for one block.
 const JOBS_MAX: usize = 6;
+/// Entries that have committed already share a job until they have this many bytes.
+const SHARED_JOB_BYTES: usize = 128 << 10;
 
 type Verdict = Result<Verified, Refusal>;
 
@@ -37,7 +40,7 @@ pub struct Checker {
 /// A block whose checks are under way.
 pub struct Checking {
     checker: Arc<Checker>,
-    first_job: Either<Ready<Partial>, Pending<Partial>>,
+    first_job: Either<Ready<Partial>, BoxFuture<'static, Partial>>,
 }
 
 /// A block whose commands have been taken out, and sorted by whether their signatures are needed.
@@ -85,7 +88,7 @@ impl Checker {
 
     /// Starts on an entry that is new to this replica.
     pub fn start(self: &Arc<Self>, bytes: Bytes) -> Checking {
-        if bytes.len() > INLINE_BYTES_MAX {
+        if LogEntry::block_bytes(&bytes) > INLINE_BYTES_MAX {
             return self.on_pool(|checker| checker.check(checker.open(bytes, false)));
         }
         let opened = self.open(bytes, false);
@@ -97,12 +100,34 @@ impl Checker {
         self.in_place(self.check(opened))
     }
 
-    /// Starts on an entry that this replica may have checked before it was restarted.
-    pub fn replay(self: &Arc<Self>, bytes: Bytes) -> Checking {
-        self.on_pool(|checker| {
-            let is_known_good = checker.verdicts.is_known_good(&bytes);
-            checker.check(checker.open(bytes, is_known_good))
-        })
+    /// Starts on committed entries, which this replica may have checked before it was restarted.
+    pub fn replay(self: &Arc<Self>, entries: Vec<Bytes>) -> Vec<Checking> {
+        let (mut checks, mut job, mut job_bytes) = (vec![], vec![], 0);
+        let mut entries = entries.into_iter().peekable();
+        while let Some(bytes) = entries.next() {
+            let (sender, partial) = oneshot::channel();
+            let partial = partial.map(|it| it.expect("a worker thread panicked")).boxed();
+            checks.push(Checking { checker: self.clone(), first_job: Either::Right(partial) });
+            job_bytes += LogEntry::block_bytes(&bytes);
+            job.push((bytes, sender));
+            if job_bytes >= SHARED_JOB_BYTES || entries.peek().is_none() {
+                let (checker, job) = (self.clone(), std::mem::take(&mut job));
+                drop(self.host.compute(move || checker.replay_together(job)));
+                job_bytes = 0;
+            }
+        }
+        checks
+    }
+
+    /// The results are sent together, so that they share a wake-up.
+    fn replay_together(&self, entries: Vec<(Bytes, oneshot::Sender<Partial>)>) {
+        let checked = entries.into_iter().map(|(bytes, sender)| {
+            let is_known_good = self.verdicts.is_known_good(&bytes);
+            (self.check(self.open(bytes, is_known_good)), sender)
+        });
+        Vec::from_iter(checked)
+            .into_iter()
+            .for_each(|(partial, sender)| drop(sender.send(partial)));
     }
 
     fn in_place(self: &Arc<Self>, partial: Partial) -> Checking {
@@ -111,7 +136,7 @@ impl Checker {
 
     fn on_pool(self: &Arc<Self>, job: impl FnOnce(&Self) -> Partial + Send + 'static) -> Checking {
         let checker = self.clone();
-        let first_job = Either::Right(self.host.compute(move || job(&checker)));
+        let first_job = Either::Right(self.host.compute(move || job(&checker)).boxed());
         Checking { checker: self.clone(), first_job }
     }
 

@@ -90,24 +90,32 @@ impl Rechecks {
         }
         let checking = self.take_own(bytes).unwrap_or_else(|| self.checker.start(bytes.clone()));
         let mut early = self.early.lock();
-        let replaced = early.started.insert(position.index, (position, bytes.len(), checking));
-        early.started_bytes += bytes.len();
+        let length = LogEntry::block_bytes(bytes);
+        let replaced = early.started.insert(position.index, (position, length, checking));
+        early.started_bytes += length;
         early.started_bytes -= replaced.map_or(0, |(_, length, _)| length);
     }
 
-    /// The checks of a committed block, whether or not they began early.
-    pub fn claim(&self, position: Position, bytes: &Bytes) -> Checking {
+    /// The checks of each of some committed blocks, whether or not they began early.
+    pub fn claim(&self, blocks: &[(Position, &Bytes)]) -> Vec<Checking> {
+        let early = Vec::from_iter(blocks.iter().map(|(at, bytes)| self.take_early(*at, bytes)));
+        let late = blocks.iter().zip(&early).filter(|(_, early)| early.is_none());
+        let mut late = self.checker.replay(late.map(|(it, _)| it.1.clone()).collect()).into_iter();
+        early.into_iter().filter_map(|early| early.or_else(|| late.next())).collect()
+    }
+
+    fn take_early(&self, position: Position, bytes: &Bytes) -> Option<Checking> {
         let mut early = self.early.lock();
         while let Some(first) = early.started.first_entry().filter(|it| *it.key() <= position.index)
         {
             let (previewed, length, checking) = first.remove();
             early.started_bytes -= length;
             if previewed == position {
-                return checking;
+                return Some(checking);
             }
         }
         drop(early);
-        self.take_own(bytes).unwrap_or_else(|| self.checker.replay(bytes.clone()))
+        self.take_own(bytes)
     }
 
     fn take_own(&self, bytes: &Bytes) -> Option<Checking> {
