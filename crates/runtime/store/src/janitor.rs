@@ -16,9 +16,9 @@ pub(crate) const BLANK_PREFIX: &str = "blank-";
 const BLANKS_MAX: usize = 8;
 /// Zeros are synced this often, so that a sync of the log never queues behind many.
 pub(crate) const FILL_BYTES: u64 = 256 << 10;
-/// Linux caches a file in units as large as the writes that first filled it, and every later sync
-/// walks the whole of each unit that it touches.
-const FILL_WRITE_BYTES: u64 = 32 << 10;
+/// Linux caches a file in units as large as the writes that first filled it. Every later sync walks the
+/// whole of each unit that it touches, and the process's I/O counters take all of it for written.
+const FILL_WRITE_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Janitor {
     folder: Arc<dyn Folder>,

@@ -116,9 +116,11 @@ pub(crate) fn recover(
 /// Reads an open store's folder from the disk, as a start would. It must run on the janitor's thread,
 /// so that no file is replaced or removed meanwhile.
 pub(crate) fn verify(Shared { folder, mark, .. }: &Shared) -> Result<()> {
-    for name in folder.list()?.iter().filter(|name| FileKind::of(name).is_some()) {
-        folder.open(name)?.evict()?;
-    }
+    let evict = || {
+        let mut names = folder.list()?.into_iter().filter(|name| FileKind::of(name).is_some());
+        names.try_for_each(|name| folder.open(&name)?.evict())
+    };
+    evict()?;
     let check = |synced: Mark| {
         let found = Found::survey(&**folder, Some(synced))?;
         found.require_intact(found.replay.holds_witnessed)
@@ -128,7 +130,9 @@ pub(crate) fn verify(Shared { folder, mark, .. }: &Shared) -> Result<()> {
     check(synced).or_else(|_| {
         let paused = mark.lock();
         check(*paused)
-    })
+    })?;
+    // Reading has cached the log in large units, which would make each later write costly.
+    Ok(evict()?)
 }
 
 /// Whether a start would now meet no read error.

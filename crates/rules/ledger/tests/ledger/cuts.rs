@@ -28,9 +28,9 @@ fn load(cuts: &[Vec<u8>]) -> Result<(Vec<u8>, u64), ErrorKind> {
 }
 
 #[test]
-fn the_last_sixteen_cuts_are_the_state_and_fewer_are_refused() {
+fn the_last_cuts_are_the_state_and_fewer_are_refused() {
     let (solo, mut cuts) = chain();
-    assert_eq!(load(&cuts[2..]), Ok((saved(&solo.ledger), 18)));
+    assert_eq!(load(&cuts[2..]), Ok((saved(&solo.ledger), CUTS as u64)));
     assert_eq!(load(&[saved(&solo.ledger)]), Ok((saved(&solo.ledger), 0)));
     assert_eq!(load(&cuts[3..]), Err(InvalidData));
     cuts.remove(5);
@@ -52,7 +52,7 @@ fn a_cut_with_any_bit_flipped_or_cut_short_is_refused() {
 fn a_newer_format_is_not_taken_for_damage() {
     for newer in [9, CUTS - 1] {
         let (_, mut cuts) = chain();
-        cuts[newer][0] = 4;
+        cuts[newer][0] = 5;
         assert_eq!(load(&cuts), Err(Unsupported));
     }
 }

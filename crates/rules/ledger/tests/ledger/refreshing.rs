@@ -1,4 +1,4 @@
-//! Which unchanged rows a cut saves again.
+//! Which rows a cut saves whole, and which as differences.
 
 use fixtures::{Solo, deployment, saved};
 use rand::{RngExt, SeedableRng};
@@ -9,14 +9,15 @@ const ROWS: u32 = 2_048;
 /// A row is so long that all else in a cut is less.
 const ROW_BYTES: usize = 4_000;
 
-/// Rules under which each block writes the range of rows that its allowance encodes.
+/// Rules under which each block edits the range of rows that its allowance encodes.
 #[derive(Clone, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Rows(table::Table<Vec<u8>>);
 
 impl Rules for Rows {
     fn found(_: &Deployment, _: LedgerId) -> Self {
         let mut rules = Self::default();
-        (0..ROWS).for_each(|_| _ = rules.0.push(vec![0; ROW_BYTES]));
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        (0..ROWS).for_each(|_| _ = rules.0.push((0..ROW_BYTES).map(|_| random.random()).collect()));
         rules
     }
 
@@ -27,7 +28,11 @@ impl Rules for Rows {
         _: &[&Command],
     ) -> Vec<Outcome> {
         let (first, end) = (context.allowance / (ROWS + 1), context.allowance % (ROWS + 1));
-        (first..end).for_each(|row| self.0[row].fill(context.block.number as u8));
+        for row in first..end {
+            let (row, place) = (&mut self.0[row], context.block.number as usize * 37 % ROW_BYTES);
+            row.insert(place, place as u8);
+            row.remove(place * 11 % ROW_BYTES);
+        }
         vec![]
     }
 
@@ -44,6 +49,7 @@ struct Saver {
     solo: Solo<Rows>,
     recorder: Recorder,
     cuts: Vec<Vec<u8>>,
+    kept_max: usize,
 }
 
 impl Saver {
@@ -51,7 +57,8 @@ impl Saver {
     fn on(version: Version) -> Self {
         let mut solo = Solo::found(&deployment(1), LedgerId(1));
         solo.version = version;
-        let mut saver = Self { solo, recorder: Recorder::default(), cuts: vec![] };
+        let mut saver =
+            Self { solo, recorder: Recorder::default(), cuts: vec![], kept_max: CUTS_KEPT };
         saver.write(0..0);
         saver.save();
         saver
@@ -62,10 +69,15 @@ impl Saver {
         self.solo.commit_block(Block { allowance, ..self.solo.block(vec![], vec![]) });
     }
 
-    /// Returns how many rows the cut holds.
+    /// Keeps only the cuts that the new one needs, and returns how many whole rows it is as long as.
     fn save(&mut self) -> usize {
-        self.cuts.push(self.solo.ledger.cut(&mut self.recorder));
-        self.cuts.drain(..self.cuts.len().saturating_sub(CUTS_KEPT));
+        let (ledger, mut bytes) = (&mut self.solo.ledger, vec![]);
+        let mut cutting = ledger.begin_cut_within(&mut self.recorder.chain(), self.kept_max);
+        let mut steps =
+            std::iter::repeat_with(|| self.recorder.add(cutting.step(ledger), &mut bytes));
+        let needs = steps.find_map(|cut| cut).unwrap().needs;
+        self.cuts.drain(..self.cuts.len() - needs);
+        self.cuts.push(bytes);
         self.cuts.last().unwrap().len() / (ROW_BYTES + 14)
     }
 
@@ -81,24 +93,37 @@ impl Saver {
     fn restart(&mut self) {
         (self.solo.ledger, self.recorder) = self.load();
     }
+}
 
-    /// How many rows each of the next cuts holds, while a quarter of the first half changes before each.
-    fn sizes(&mut self, cuts: u32) -> Vec<usize> {
-        let save = |cut| {
-            self.write(cut % 4 * 256..cut % 4 * 256 + 256);
-            self.save()
-        };
-        (0..cuts).map(save).collect()
+#[test]
+fn a_busy_row_is_saved_whole_only_in_its_turn_and_after_a_restart() {
+    let mut saver = Saver::on(Version::V6);
+    let edit_half = |saver: &mut Saver| {
+        saver.write(0..ROWS / 2);
+        saver.save()
+    };
+    for _ in 0..2 {
+        assert!(edit_half(&mut saver) >= 1_024);
+        // Rows whose turn came first are saved whole once more.
+        edit_half(&mut saver);
+        let sizes = [(); CUTS_KEPT].map(|()| edit_half(&mut saver));
+        assert!(sizes.iter().all(|it| (64..64 + 16).contains(it)), "{sizes:?}");
+        saver.restart();
     }
 }
 
 #[test]
-fn rows_that_change_often_are_never_saved_unchanged_even_after_a_restart() {
-    let mut saver = Saver::on(Version::V6);
-    let quiet_half_once = [[256; 8], [256 + 128; 8]].concat();
-    assert_eq!(saver.sizes(16), quiet_half_once);
-    saver.restart();
-    assert_eq!(saver.sizes(16), quiet_half_once);
+fn a_result_is_saved_again_only_if_it_outlives_the_chain() {
+    let (mut recorder, key) = (Recorder::default(), SecretKey::from_phrase("anyone"));
+    let mut solo = Solo::<fixtures::Puppet>::found(&deployment(1), LedgerId(1));
+    solo.commit(vec![], vec![]);
+    solo.ledger.cut(&mut recorder);
+    let command = solo.sign(&key, Action::DeadMansSwitch { account: None, after: None });
+    let digest = Verified::check(command.clone()).unwrap().digest();
+    solo.commit(vec![], vec![command]);
+    let has_it =
+        |_: &usize| solo.ledger.cut(&mut recorder).windows(16).any(|it| it == &digest.0[..16]);
+    assert_eq!(Vec::from_iter((0..40).filter(has_it)), [0, CUTS_KEPT]);
 }
 
 /// Release 0.4.0 may fetch such a chain, and then saves each row only in its turn of sixteen.
@@ -108,16 +133,18 @@ fn version_5_saves_a_sixteenth_of_the_rows_each_time() {
     saver.write(0..ROWS);
     saver.save();
     assert_eq!([(); 16].map(|()| saver.save()), [128; 16]);
+    assert_eq!(saver.cuts.len(), 16);
 }
 
 #[test]
-fn the_last_sixteen_cuts_hold_every_row_through_an_activation_and_restarts() {
+fn the_last_cuts_hold_every_row_through_an_activation_restarts_and_changes_of_their_number() {
     let (mut saver, mut random) =
         (Saver::on(Version::V5), rand_chacha::ChaCha8Rng::seed_from_u64(1));
     for cut in 0..100 {
         if cut == 21 {
             saver.solo.version = Version::V6;
         }
+        saver.kept_max = if (60..75).contains(&cut) { 8 } else { CUTS_KEPT };
         for _ in 0..random.random_range(0..3) {
             let first = random.random_range(0..ROWS - 100);
             saver.write(first..first + 100);
@@ -126,6 +153,7 @@ fn the_last_sixteen_cuts_hold_every_row_through_an_activation_and_restarts() {
             }
         }
         saver.save();
+        assert!(saver.cuts.len() <= saver.kept_max);
         assert!(saved(&saver.load().0) == saved(&saver.solo.ledger), "cut {cut}");
         if random.random_bool(0.1) {
             saver.restart();
