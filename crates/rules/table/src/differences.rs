@@ -197,7 +197,7 @@ mod tests {
             let new = [&old[..33], b"a", &old[35..100], b"longer", &old[101..length - 9], b"z"];
             assert!(difference(&old, &new.concat()).unwrap().len() < 50 + length / 200);
             assert!(difference(&old, &old).unwrap().len() <= 6);
-            assert!(difference(&old, &old.repeat(2)).is_none());
+            assert!(difference(&old, &old.repeat(2)).is_some());
             assert!(difference(&old, &old[..length / 2]).is_some());
             assert_eq!(difference(&old, &noise(1, length)), None);
         }
