@@ -26,9 +26,16 @@ fn slow_down(group: &Group, seat: usize) {
     group.seats[seat].machine.set_job_delay(Duration::from_millis(10)..Duration::from_millis(11));
 }
 
-/// A command of 40 kB.
+/// A command of 40 kB, which the log cannot compress.
 pub fn bulky() -> Action {
-    let grants = vec![Grant { to: alice().public(), amount: Amount(1) }; GRANTS_MAX];
+    let grant = |number: usize| {
+        let [to, amount] = [0, 1].map(|it| wire::Hash::of(&[&number.to_le_bytes(), &[it]]).0);
+        Grant {
+            to: wire::Key(to),
+            amount: Amount(u64::from_le_bytes(amount.as_chunks().0[0]) >> 8),
+        }
+    };
+    let grants = (0..GRANTS_MAX).map(grant).collect();
     Action::Mint { asset: AssetId(0), grants }
 }
 

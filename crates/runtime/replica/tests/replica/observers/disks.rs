@@ -43,6 +43,11 @@ async fn checked_block(group: &Group) -> f64 {
 #[tokio::test(start_paused = true)]
 async fn records_outlive_compaction_and_a_power_cut_to_every_machine() {
     let mut group = busy_ledger(1 << 20).await;
+    // An observer saves only one cut in ten.
+    let busy_until = Instant::now() + Duration::from_secs(3);
+    while Instant::now() < busy_until {
+        run_often(&group).await;
+    }
     let before = group.records().await;
     assert!(checked_block(&group).await > 100.0);
     group.seats.iter_mut().for_each(Seat::power_off);
