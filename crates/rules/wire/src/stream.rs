@@ -173,6 +173,8 @@ pub enum Request {
     /// From a listed feed server to a replica. Answered by `Events` for every block numbered above
     /// `after`. They begin with the replica's newest block if it has none such yet, or no longer all.
     Events { after: Option<u64> },
+    /// To the leader. Answered by `LinkRelays`.
+    LinkRelays,
     /// To an observer. Answered by `Held`.
     Held,
 }
@@ -284,8 +286,19 @@ pub enum Response {
     Accepted,
     Fingerprint(Fingerprint),
     Events(BlockEvents),
+    LinkRelays(Vec<LinkRelays>),
     /// The newest runs of blocks that have records or summaries, as in [`Kept::records`].
     Held(Vec<(u64, u64)>),
+}
+
+/// How well one link is served, as a leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkRelays {
+    pub peer: LedgerId,
+    /// The connections that have lately delivered from the peer. Anyone can inflate it.
+    pub relays: u16,
+    /// The age of the newest echo or of the oldest unacknowledged message, whichever is more.
+    pub lag: Option<Span>,
 }
 
 impl Response {

@@ -28,6 +28,10 @@ use crate::connection::{Connection, Reply};
 const SILENT_TICKS_MAX: u32 = 4;
 /// The calls that are taken between two looks for a new block: about 0.1 ms of work.
 const CALLS_PER_TURN: usize = 128;
+/// A turn with this many calls is part of a crowd's arrival, and replays then get only one in so many.
+/// Each pass costs the same however few feeds it serves, so with equal turns a crowd would trickle in.
+const CROWD_CALLS: usize = 32;
+const CROWD_TURNS_PER_STEP: u32 = 8;
 
 /// What a hub's server knows of the ledger, apart from its blocks.
 pub trait Backend: Send + Sync {
@@ -107,11 +111,15 @@ pub struct Feeds {
     refilling: JoinSet<Vec<BlockEvents>>,
     ticks: Option<Interval>,
     silent_ticks: u32,
+    /// The turns since the hub's last step.
+    stepless_turns: u32,
     gauge: Gauge,
+    /// How many feeds it has counted there.
+    counted: i64,
 }
 
 impl Feeds {
-    /// It shows the number of open feeds in `gauge`.
+    /// It adds the number of open feeds to `gauge`.
     pub fn new(
         backend: Arc<dyn Backend>,
         ledger: client::Ledger,
@@ -133,7 +141,9 @@ impl Feeds {
             refilling,
             ticks,
             silent_ticks,
+            stepless_turns: 0,
             gauge,
+            counted: 0,
         }
     }
 
@@ -171,14 +181,15 @@ impl Feeds {
             biased;
             _ = ticks.tick() => {
                 self.silent_ticks = self.silent_ticks.saturating_add(1);
-                self.gauge.set(self.hub.feeds() as i64);
+                let before = std::mem::replace(&mut self.counted, self.hub.feeds() as i64);
+                self.gauge.inc_by(self.counted - before);
             }
             Some(Ok(last)) = self.confirming.join_next() => self.hub.confirmed(last),
             Some(Ok(blocks)) = self.refilling.join_next() => self.hub.refilled(blocks),
             _ = self.calls.recv_many(&mut self.arrived, CALLS_PER_TURN) => {}
             () = std::future::ready(()), if self.hub.has_work() => {}
         }
-        let refusal = self.end_unless_live();
+        let (refusal, is_crowd) = (self.end_unless_live(), self.arrived.len() >= CROWD_CALLS);
         for call in self.arrived.drain(..) {
             match (call, &refusal) {
                 (Call::Open(Opening { outlet, .. }) | Call::Mark(outlet, _), Some(refusal)) => {
@@ -193,7 +204,11 @@ impl Feeds {
                 (Call::Closed(connection), _) => self.hub.close(connection),
             }
         }
-        self.hub.step();
+        self.stepless_turns += 1;
+        if !is_crowd || self.stepless_turns == CROWD_TURNS_PER_STEP {
+            self.stepless_turns = 0;
+            self.hub.step();
+        }
         self.meet_needs();
     }
 
