@@ -80,6 +80,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Cheaper cuts, and a quicker load](streaming-cuts.md)
 - [Smaller cuts, made between blocks](short-rows.md)
 - [Pacing the snapshots](pacing-snapshots.md)
+- [Writing less](writing-less.md): differences, a compressed log and lazy observers
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)

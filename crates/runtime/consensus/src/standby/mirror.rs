@@ -428,6 +428,8 @@ impl Mirror {
             }
             let Some((file, history)) = self.take_signed(&mut chain)? else { continue };
             history.await;
+            // A log that ended before its snapshot could not be continued after a crash.
+            self.store.flush().await?;
             let last = file.last();
             self.store.install_snapshot(file).await?;
             *self.checked.lock() = Some(last.into());

@@ -2,6 +2,7 @@
 //!
 //! Times here are simulated, so they do not depend on the machine that runs the tests.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use fixtures::key;
@@ -28,14 +29,12 @@ fn slow_down(group: &Group, seat: usize) {
 
 /// A command of 40 kB, which the log cannot compress.
 pub fn bulky() -> Action {
+    static GRANTS: OnceLock<Vec<Grant>> = OnceLock::new();
     let grant = |number: usize| {
-        let [to, amount] = [0, 1].map(|it| wire::Hash::of(&[&number.to_le_bytes(), &[it]]).0);
-        Grant {
-            to: wire::Key(to),
-            amount: Amount(u64::from_le_bytes(amount.as_chunks().0[0]) >> 8),
-        }
+        let to = SecretKey::from_phrase(&number.to_string()).public();
+        Grant { to, amount: Amount(u64::from_be_bytes(to.0.as_chunks().0[0]) >> 24 | 1) }
     };
-    let grants = (0..GRANTS_MAX).map(grant).collect();
+    let grants = GRANTS.get_or_init(|| (0..GRANTS_MAX).map(grant).collect()).clone();
     Action::Mint { asset: AssetId(0), grants }
 }
 
