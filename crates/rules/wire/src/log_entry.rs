@@ -9,9 +9,12 @@ use crate::*;
 /// replica. They change no result, and are no part of the block's record.
 type OldAuthenticator = Option<[u8; 40]>;
 
-/// Begins a compressed entry, where a block has its marker or a stamp. The block's length follows as a
-/// `u32`, and then the block in LZ4. Commands repeat their deployment and many zeros, so that saves a quarter.
+/// Begins a compressed entry, where a block has its marker or a stamp. The block's first [`PLAIN_BYTES`]
+/// follow, then the length of its rest as a `u32`, and that in LZ4. Commands repeat their deployment and many
+/// zeros, so this saves a quarter.
 const COMPRESSED: [u8; 8] = (u64::MAX - 1).to_le_bytes();
+/// The marker, the version and the stamp, which followers read from every entry as it arrives.
+const PLAIN_BYTES: usize = 18;
 /// A shorter block fits in the page that its write takes in any case.
 const COMPRESSED_BYTES_MIN: usize = 2 << 10;
 /// LZ4 cannot shrink anything by more than this.
@@ -37,16 +40,16 @@ impl LogEntry {
 
     /// About how long the block is in the entry that has these bytes.
     pub fn block_bytes(entry: &[u8]) -> usize {
-        split_compressed(entry).map_or(entry.len(), |(length, _)| length)
+        split_compressed(entry).map_or(entry.len(), |(_, length, _)| PLAIN_BYTES + length)
     }
 
     /// The entry that has these bytes, and its block.
     pub fn read(bytes: Bytes) -> Result<(Self, Block), Refusal> {
-        let plain = match split_compressed(&bytes) {
-            Some((length, packed)) => lz4_flex::block::decompress(packed, length)
-                .map_err(|it| malformed(std::io::Error::other(it)))?
+        let plain = match bytes.starts_with(&COMPRESSED) {
+            true => decompressed(&bytes)
+                .ok_or_else(|| malformed(std::io::Error::other("it cannot be decompressed")))?
                 .into(),
-            None => bytes.clone(),
+            false => bytes.clone(),
         };
         let mut rest = &plain[..];
         let block = Block::deserialize(&mut rest).map_err(malformed)?;
@@ -61,7 +64,8 @@ impl LogEntry {
     }
 
     /// The stamp of the block in an entry with these bytes, read without the rest.
-    pub fn stamp_of(mut bytes: &[u8]) -> Option<Stamp> {
+    pub fn stamp_of(bytes: &[u8]) -> Option<Stamp> {
+        let mut bytes = bytes.strip_prefix(&COMPRESSED).unwrap_or(bytes);
         Version::read(crate::block::VERSION_MARKER, &mut bytes).ok().map(|(_, stamp)| Stamp(stamp))
     }
 
@@ -72,13 +76,24 @@ impl LogEntry {
 }
 
 fn compressed(block: &[u8]) -> Vec<u8> {
-    [&COMPRESSED[..], &lz4_flex::block::compress_prepend_size(block)].concat()
+    let (start, rest) = block.split_at(PLAIN_BYTES);
+    [&COMPRESSED[..], start, &lz4_flex::block::compress_prepend_size(rest)].concat()
 }
 
-/// The block's length and its compressed bytes, if they could hold that much.
-fn split_compressed(entry: &[u8]) -> Option<(usize, &[u8])> {
-    let split = lz4_flex::block::uncompressed_size(entry.strip_prefix(&COMPRESSED)?).ok();
-    split.filter(|(length, packed)| *length <= (RATIO_MAX * packed.len()).min(BLOCK_BYTES_MAX))
+fn decompressed(entry: &[u8]) -> Option<Vec<u8>> {
+    let (start, length, packed) = split_compressed(entry)?;
+    let mut block = vec![0; PLAIN_BYTES + length];
+    block[..PLAIN_BYTES].copy_from_slice(start);
+    let unpacked = lz4_flex::block::decompress_into(packed, &mut block[PLAIN_BYTES..]).ok()?;
+    (unpacked == length).then_some(block)
+}
+
+/// The block's start, the length of its rest and that compressed, if it could hold so much.
+fn split_compressed(entry: &[u8]) -> Option<(&[u8], usize, &[u8])> {
+    let (start, rest) = entry.strip_prefix(&COMPRESSED)?.split_at_checked(PLAIN_BYTES)?;
+    let (length, packed) = lz4_flex::block::uncompressed_size(rest).ok()?;
+    let length_max = (RATIO_MAX * packed.len()).min(BLOCK_BYTES_MAX - PLAIN_BYTES);
+    (length <= length_max).then_some((start, length, packed))
 }
 
 #[cfg(test)]
@@ -101,7 +116,8 @@ fn a_long_entry_is_compressed_from_version_6_and_gives_its_block_back() {
     for (version, count, is_compressed) in
         [(Version::V5, 40, false), (Version::V6, 2, false), (Version::V6, 40, true)]
     {
-        let block = Block { version, commands: commands[..count].to_vec(), ..Block::default() };
+        let commands = commands[..count].to_vec();
+        let block = Block { version, stamp: Stamp(77), commands, ..Block::default() };
         let lent = Block::<Proof, _> {
             version,
             stamp: block.stamp,
@@ -118,6 +134,13 @@ fn a_long_entry_is_compressed_from_version_6_and_gives_its_block_back() {
         assert_eq!(bytes.starts_with(b"\xfe\xff\xff\xff\xff\xff\xff\xff"), is_compressed);
         assert!(if is_compressed { bytes.len() < plain.len() * 3 / 4 } else { bytes == plain });
         assert_eq!(LogEntry::block_bytes(&bytes), plain.len());
+        assert_eq!(LogEntry::stamp_of(&bytes), Some(Stamp(77)));
+        for place in 0..60 {
+            let mut altered = bytes.to_vec();
+            altered[place] ^= 1;
+            let shown = LogEntry::stamp_of(&altered);
+            assert!(LogEntry::read(altered.into()).ok().is_none_or(|it| shown == Some(it.1.stamp)));
+        }
         let (entry, read) = LogEntry::read(bytes.clone()).unwrap();
         assert_eq!((entry.block(), read), (plain.into(), block));
         assert!((0..bytes.len()).step_by(7).all(|it| LogEntry::read(bytes.slice(..it)).is_err()));
