@@ -9,55 +9,148 @@ use crate::*;
 /// replica. They change no result, and are no part of the block's record.
 type OldAuthenticator = Option<[u8; 40]>;
 
+/// Begins a compressed entry, where a block has its marker or a stamp. The block's first [`PLAIN_BYTES`]
+/// follow, then the length of its rest as a `u32`, and that in LZ4. Commands repeat their deployment and many
+/// zeros, so this saves a quarter.
+const COMPRESSED: [u8; 8] = (u64::MAX - 1).to_le_bytes();
+/// The marker, the version and the stamp, which followers read from every entry as it arrives.
+const PLAIN_BYTES: usize = 18;
+/// A shorter block fits in the page that its write takes in any case.
+const COMPRESSED_BYTES_MIN: usize = 2 << 10;
+/// LZ4 cannot shrink anything by more than this.
+const RATIO_MAX: usize = 255;
+/// No entry is longer, so a compressed one takes no more memory than any other could.
+const BLOCK_BYTES_MAX: usize = 8 << 20;
+
 #[derive(Clone)]
 pub struct LogEntry {
     pub bytes: Bytes,
-    block_length: usize,
+    block: Bytes,
 }
 
 impl LogEntry {
+    /// From version 6 it is compressed, if that makes it shorter.
     pub fn new<P: BorshSerialize>(block: &Block<P, &Signed>) -> Self {
-        let bytes = Bytes::from(encode(block));
-        Self { block_length: bytes.len(), bytes }
+        let plain = Bytes::from(encode(block));
+        let is_long = block.version >= Version::V6
+            && (COMPRESSED_BYTES_MIN..=BLOCK_BYTES_MAX).contains(&plain.len());
+        let packed = is_long.then(|| compressed(&plain)).filter(|it| it.len() < plain.len());
+        Self { bytes: packed.map_or_else(|| plain.clone(), Bytes::from), block: plain }
+    }
+
+    /// About how long the block is in the entry that has these bytes.
+    pub fn block_bytes(entry: &[u8]) -> usize {
+        split_compressed(entry).map_or(entry.len(), |(_, length, _)| PLAIN_BYTES + length)
     }
 
     /// The entry that has these bytes, and its block.
     pub fn read(bytes: Bytes) -> Result<(Self, Block), Refusal> {
-        let mut rest = &bytes[..];
+        let plain = match bytes.starts_with(&COMPRESSED) {
+            true => decompressed(&bytes)
+                .ok_or_else(|| malformed(std::io::Error::other("it cannot be decompressed")))?
+                .into(),
+            false => bytes.clone(),
+        };
+        let mut rest = &plain[..];
         let block = Block::deserialize(&mut rest).map_err(malformed)?;
-        let block_length = bytes.len() - rest.len();
+        let block_length = plain.len() - rest.len();
         if !rest.is_empty() {
             for _ in &block.commands {
                 OldAuthenticator::deserialize(&mut rest).map_err(malformed)?;
             }
         }
         decode::<()>(rest)?;
-        Ok((Self { bytes, block_length }, block))
+        Ok((Self { bytes, block: plain.slice(..block_length) }, block))
     }
 
     /// The stamp of the block in an entry with these bytes, read without the rest.
-    pub fn stamp_of(mut bytes: &[u8]) -> Option<Stamp> {
+    pub fn stamp_of(bytes: &[u8]) -> Option<Stamp> {
+        let mut bytes = bytes.strip_prefix(&COMPRESSED).unwrap_or(bytes);
         Version::read(crate::block::VERSION_MARKER, &mut bytes).ok().map(|(_, stamp)| Stamp(stamp))
     }
 
     /// The encoding of its block.
     pub fn block(&self) -> Bytes {
-        self.bytes.slice(..self.block_length)
+        self.block.clone()
     }
 }
 
-#[test]
-fn an_old_entry_gives_its_block_without_the_authenticators() {
+fn compressed(block: &[u8]) -> Vec<u8> {
+    let (start, rest) = block.split_at(PLAIN_BYTES);
+    [&COMPRESSED[..], start, &lz4_flex::block::compress_prepend_size(rest)].concat()
+}
+
+fn decompressed(entry: &[u8]) -> Option<Vec<u8>> {
+    let (start, length, packed) = split_compressed(entry)?;
+    let mut block = vec![0; PLAIN_BYTES + length];
+    block[..PLAIN_BYTES].copy_from_slice(start);
+    let unpacked = lz4_flex::block::decompress_into(packed, &mut block[PLAIN_BYTES..]).ok()?;
+    (unpacked == length).then_some(block)
+}
+
+/// The block's start, the length of its rest and that compressed, if it could hold so much.
+fn split_compressed(entry: &[u8]) -> Option<(&[u8], usize, &[u8])> {
+    let (start, rest) = entry.strip_prefix(&COMPRESSED)?.split_at_checked(PLAIN_BYTES)?;
+    let (length, packed) = lz4_flex::block::uncompressed_size(rest).ok()?;
+    let length_max = (RATIO_MAX * packed.len()).min(BLOCK_BYTES_MAX - PLAIN_BYTES);
+    (length <= length_max).then_some((start, length, packed))
+}
+
+#[cfg(test)]
+fn lock(request: u8) -> Signed {
     let key = SecretKey::from_phrase("signer");
     let command = Command {
         deployment: DeploymentId([0; 16]),
         ledger: LedgerId(1),
         signer: key.public(),
-        request: RequestId([0; 16]),
+        request: RequestId([request; 16]),
         deadline: Stamp(0),
         action: Action::Lock { asset: AssetId(0), amount: Amount(1), life: Span(1) },
     };
-    let commands = vec![command.sign(&key); 2];
+    command.sign(&key)
+}
+
+#[test]
+fn a_long_entry_is_compressed_from_version_6_and_gives_its_block_back() {
+    let commands = Vec::from_iter((0..40).map(lock));
+    for (version, count, is_compressed) in
+        [(Version::V5, 40, false), (Version::V6, 2, false), (Version::V6, 40, true)]
+    {
+        let commands = commands[..count].to_vec();
+        let block = Block { version, stamp: Stamp(77), commands, ..Block::default() };
+        let lent = Block::<Proof, _> {
+            version,
+            stamp: block.stamp,
+            height: block.height,
+            allowance: block.allowance,
+            clock_offset: block.clock_offset,
+            downtime: block.downtime,
+            handovers: vec![],
+            proofs: vec![],
+            commands: block.commands.iter().collect(),
+            attested: vec![],
+        };
+        let (bytes, plain) = (LogEntry::new(&lent).bytes, encode(&block));
+        assert_eq!(bytes.starts_with(b"\xfe\xff\xff\xff\xff\xff\xff\xff"), is_compressed);
+        assert!(if is_compressed { bytes.len() < plain.len() * 3 / 4 } else { bytes == plain });
+        assert_eq!(LogEntry::block_bytes(&bytes), plain.len());
+        assert_eq!(LogEntry::stamp_of(&bytes), Some(Stamp(77)));
+        for place in 0..60 {
+            let mut altered = bytes.to_vec();
+            altered[place] ^= 1;
+            let shown = LogEntry::stamp_of(&altered);
+            assert!(LogEntry::read(altered.into()).ok().is_none_or(|it| shown == Some(it.1.stamp)));
+        }
+        let (entry, read) = LogEntry::read(bytes.clone()).unwrap();
+        assert_eq!((entry.block(), read), (plain.into(), block));
+        assert!((0..bytes.len()).step_by(7).all(|it| LogEntry::read(bytes.slice(..it)).is_err()));
+    }
+    assert!(LogEntry::read([&COMPRESSED[..], &[255; 100]].concat().into()).is_err());
+}
+
+#[test]
+fn an_old_entry_gives_its_block_without_the_authenticators() {
+    let commands = vec![lock(0); 2];
     let block = Block { version: Version::V2, commands, ..Block::default() };
     let stored = Bytes::from(encode(&(&block, [Some([7_u8; 40]), None])));
 

@@ -175,6 +175,8 @@ pub enum Request {
     Events { after: Option<u64> },
     /// To the leader. Answered by `LinkRelays`.
     LinkRelays,
+    /// To an observer. Answered by `Held`.
+    Held,
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -285,6 +287,8 @@ pub enum Response {
     Fingerprint(Fingerprint),
     Events(BlockEvents),
     LinkRelays(Vec<LinkRelays>),
+    /// The newest runs of blocks that have records or summaries, as in [`Kept::records`].
+    Held(Vec<(u64, u64)>),
 }
 
 /// How well one link is served, as a leader sees it.

@@ -16,14 +16,15 @@ pub(crate) const BLANK_PREFIX: &str = "blank-";
 const BLANKS_MAX: usize = 8;
 /// Zeros are synced this often, so that a sync of the log never queues behind many.
 pub(crate) const FILL_BYTES: u64 = 256 << 10;
-/// Linux caches a file in units as large as the writes that first filled it, and every later sync
-/// walks the whole of each unit that it touches.
-const FILL_WRITE_BYTES: u64 = 32 << 10;
+/// Linux caches a file in units as large as the writes that first filled it. Every later sync walks the
+/// whole of each unit that it touches, and the process's I/O counters take all of it for written.
+const FILL_WRITE_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Janitor {
     folder: Arc<dyn Folder>,
     random: Random,
     options: Options,
+    pub(crate) writes_zeros: bool,
     blanks: Vec<String>,
     filling: Option<Filling>,
 }
@@ -37,7 +38,7 @@ struct Filling {
 
 impl Janitor {
     pub(crate) fn new(folder: Arc<dyn Folder>, random: Random, options: Options) -> Self {
-        Self { folder, random, options, blanks: Vec::new(), filling: None }
+        Self { folder, random, options, writes_zeros: true, blanks: Vec::new(), filling: None }
     }
 
     /// An empty segment of at least `bytes`.
@@ -72,6 +73,9 @@ impl Janitor {
             self.filling = Some(Filling { file: self.folder.create(&name)?, name, filled: 0 });
         }
         let Some(Filling { file, filled, .. }) = &mut self.filling else { return Ok(()) };
+        if !self.writes_zeros {
+            return Ok(file.resize(bytes)?);
+        }
         let zeros = vec![0; bytes.min(FILL_WRITE_BYTES) as usize];
         while *filled < bytes {
             let end = bytes.min(*filled + FILL_WRITE_BYTES);

@@ -2,6 +2,7 @@
 //!
 //! Times here are simulated, so they do not depend on the machine that runs the tests.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use fixtures::key;
@@ -26,9 +27,14 @@ fn slow_down(group: &Group, seat: usize) {
     group.seats[seat].machine.set_job_delay(Duration::from_millis(10)..Duration::from_millis(11));
 }
 
-/// A command of 40 kB.
+/// A command of 40 kB, which the log cannot compress.
 pub fn bulky() -> Action {
-    let grants = vec![Grant { to: alice().public(), amount: Amount(1) }; GRANTS_MAX];
+    static GRANTS: OnceLock<Vec<Grant>> = OnceLock::new();
+    let grant = |number: usize| {
+        let to = SecretKey::from_phrase(&number.to_string()).public();
+        Grant { to, amount: Amount(u64::from_be_bytes(to.0.as_chunks().0[0]) >> 24 | 1) }
+    };
+    let grants = GRANTS.get_or_init(|| (0..GRANTS_MAX).map(grant).collect()).clone();
     Action::Mint { asset: AssetId(0), grants }
 }
 
