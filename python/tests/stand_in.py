@@ -61,6 +61,16 @@ class Gateway(BaseHTTPRequestHandler):
         self.server.asked.append(path)
         return answer() if callable(answer) else answer
 
+    def answer_to_query(self, ledger, query):
+        """A part is answered as its whole is, and tickers from the listings."""
+        if query["type"] == "tickers":
+            markets = self.server.answers["/v1/listings"]["value"]["markets"]
+            ids = query["markets"] or range(len(markets))
+            return {"value": [{"listed": markets[id], "bid": None, "ask": None} for id in ids]}
+        query = query | {"type": query["type"].removesuffix("_part")}
+        route = tidewater.reads._ROUTES.get(query["type"], "/v1/ledgers/{ledger}/{type}")
+        return self.answer_to(route.format(ledger=ledger, **query))
+
     def reply(self, answer):
         if isinstance(answer, dict):
             answer = 200, {"Content-Type": "application/json"}, json.dumps(answer).encode()
@@ -73,7 +83,7 @@ class Gateway(BaseHTTPRequestHandler):
 
     def do_POST(self):
         body = self.server.body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        path, sign = self.path, None
+        path, sign, answer = self.path, None, partial(self.answer_to, self.path)
         match path.split("/")[2:]:
             case ["commands"] if body["command"]["action"].get("instructions") == BARRIER:
                 self.server.barriers.append(body["command"])
@@ -85,11 +95,11 @@ class Gateway(BaseHTTPRequestHandler):
             case ["ledgers", ledger, "replicas"]:
                 return self.reply(self.server.evidence(int(ledger), body))
             case ["ledgers", ledger, "read"]:
-                query = json.loads(body["query"])
-                route = tidewater.reads._ROUTES.get(query["type"], "/v1/ledgers/{ledger}/{type}")
-                path = route.format(ledger=ledger, **query)
                 sign = partial(self.server.sign_read, int(ledger), body)
-        answer = self.answer_to(path)
+                answer = partial(self.answer_to_query, ledger, json.loads(body["query"]))
+            case ["ledgers", ledger, "query"]:
+                answer = partial(self.answer_to_query, ledger, body)
+        answer = answer()
         self.reply(sign(answer) if sign and isinstance(answer, dict) else answer)
 
     def log_message(self, *_):

@@ -45,7 +45,7 @@ def once_filled_in(block):
     client = SimpleNamespace(
         open_orders=lambda _: [],
         finished_orders=lambda *_, **__: [report],
-        order_status=lambda _: report,
+        order_reports=lambda _: [report],
     )
     return Orders(client, None, pytest.fail)
 
@@ -87,7 +87,7 @@ def watch(gateway, monkeypatch):
     """Runs a story with an exchange, and a queue of what its feed is to give."""
     queue = asyncio.Queue()
 
-    async def feed(*_):
+    async def feed(*_, **__):
         while True:
             yield await queue.get()
 

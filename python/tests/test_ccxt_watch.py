@@ -43,8 +43,8 @@ def snapshots(monkeypatch):
     real, queue = Client.async_feed, asyncio.Queue()
     queue.is_broken = False
 
-    async def feed(*arguments):
-        async with aclosing(real(*arguments)) as items:
+    async def feed(*arguments, **options):
+        async with aclosing(real(*arguments, **options)) as items:
             async for item in items:
                 if queue.is_broken:
                     raise Unreachable("it broke")

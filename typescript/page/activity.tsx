@@ -23,11 +23,11 @@ const FILLS_MAX = 200;
 export function Activity() {
   const { value, trouble } = useDesk().account;
   const [tab, setTab] = useState<"positions" | "orders" | "fills">("positions");
-  const counted = (name: string, list?: unknown[]) =>
-    list?.length ? `${name} (${list.length})` : name;
+  const counted = (name: string, list?: unknown[], hasMore?: boolean) =>
+    list?.length ? `${name} (${list.length}${hasMore ? "+" : ""})` : name;
   const tabs = {
     positions: counted("Positions", value?.positions),
-    orders: counted("Open orders", value?.orders),
+    orders: counted("Open orders", value?.orders, value?.hasOlderOrders),
     fills: "Fills",
   };
   const Tab = { positions: Positions, orders: Orders, fills: Fills }[tab];
@@ -122,7 +122,7 @@ function optionWords({ entry, options: { bracket, trail, expires_at, group } }: 
 }
 
 function Orders() {
-  const { session, account, marketOf, approvedUntil } = useDesk();
+  const { session, account, marketOf, approvedUntil, readMoreOrders } = useDesk();
   const [amended, setAmended] = useState<OpenOrder>();
   const cancel = async (id?: number) =>
     describe(await session.client.order(id === undefined ? orders.cancelAll() : orders.cancel(id)));
@@ -134,13 +134,16 @@ function Orders() {
     ...(optionsOf.get(id) ?? []),
   ];
   // Oldest first, so that the quotes of a program move no order that was there before them.
-  const open = account.value?.orders.toSorted((a, b) => a.id - b.id);
+  const open = account.value?.orders;
   return (
     <>
       {/* Above the rows, it stays still while orders come and go. */}
       {open && open.length > 0 && (
         <p class="buttons">
-          <Command label="Cancel all" title="Cancel all" run={() => cancel()} />
+          <Command label="Cancel all" title="Cancel all" run={() => cancel()} />{" "}
+          {account.value?.hasOlderOrders && (
+            <button onClick={readMoreOrders}>Read older orders</button>
+          )}
         </p>
       )}
       <Table

@@ -1,7 +1,7 @@
 /** What all the panels share: the session, the markets, and the account. */
 
 import { createContext } from "preact";
-import { useContext } from "preact/hooks";
+import { useContext, useState } from "preact/hooks";
 import type {
   Account,
   Listings,
@@ -15,6 +15,11 @@ import { type Live, useFeed, usePolled } from "./live.js";
 import { type Sender, useSender } from "./notices.js";
 import type { Session } from "./session.js";
 
+/** How many open orders are read, until the trader asks for more. */
+const ORDERS_READ = 200;
+/** Four times what a lien takes to read at 5 Mbit/s. */
+const LIEN_PAUSE_MS = 2;
+
 interface Prices {
   /** The venue's clock at the newest of them. */
   stamp: Stamp;
@@ -26,7 +31,9 @@ export interface Desk {
   sender: Sender;
   listings: Live<Listings>;
   prices: Live<Prices>;
-  account: Live<Account>;
+  /** It has only its newest orders, oldest first. Its claims are in `collateral`. */
+  account: Live<Account & { hasOlderOrders: boolean }>;
+  readMoreOrders: () => void;
   collateral: Live<Whereabouts>;
   /** Changes whenever the account may have. */
   revision: number;
@@ -65,9 +72,25 @@ export function useNewDesk(session: Session): Desk {
     (last, _, at) => (last.block = at.number),
   );
   const revision = sender.revision + (changed.value?.block ?? 0);
+  const [ordersRead, setOrdersRead] = useState(ORDERS_READ);
+  // One more order shows whether there are older ones, and one claim whether there is any.
+  const readAccount = async () => {
+    const part = await client.accountPart({
+      orders: { limit: ordersRead + 1 },
+      claims: { limit: 1 },
+    });
+    const newest = part.orders.toSorted((a, b) => a.id - b.id).slice(-ordersRead);
+    return { ...part, orders: newest, hasOlderOrders: newest.length < part.orders.length };
+  };
   // Prices move margin with no event, so the account is also read on a timer.
-  const account = usePolled(owner, () => client.account(), 1_000, revision);
-  const collateral = usePolled(owner, () => client.collateral(), 2_000, sender.revision);
+  const account = usePolled(owner, readAccount, 1_000, revision + ordersRead);
+  const collateral = usePolled(
+    owner,
+    () => client.collateral(),
+    2_000,
+    sender.revision,
+    (it) => it.liens.length * LIEN_PAUSE_MS,
+  );
   const now = prices.value?.stamp ?? 0;
   return {
     session,
@@ -75,6 +98,7 @@ export function useNewDesk(session: Session): Desk {
     listings,
     prices,
     account,
+    readMoreOrders: () => setOrdersRead(2 * ordersRead),
     collateral,
     revision,
     approvedUntil: account.value?.agents.find((it) => it.key === agent && it.until > now)?.until,

@@ -1,11 +1,14 @@
 /** Hooks for data that stays current, and says when it is not. */
 
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { messageOf } from "../src/errors.js";
 import type { BlockInfo, Client, Event, FeedTopic, View } from "../src/index.js";
+import { now, sleep } from "../src/time.js";
 
 /** A gateway waits 2 s for a silent ledger, so a read may take twice that with nothing else amiss. */
 const STALE_MS = 4_500;
+/** A read that waited out an outage is not long, and must not delay the next for long. */
+const PAUSE_MAX_MS = 1_000;
 /** A busy feed redraws no more often than this. */
 const REDRAW_MS = 150;
 
@@ -22,14 +25,20 @@ function useLive<T>(source: unknown): [Live<T>, (change: Live<T>) => void] {
   return [cell.live, (change) => redraw((cell.live = { ...cell.live, ...change }))];
 }
 
-/** Reads `source` every `everyMs`, and at once when `revision` changes. Reads never overlap. */
+/**
+ * Reads `source` every `everyMs`, and at once when `revision` changes. Reads never overlap, and a slow
+ * one is followed by a pause, so that a large account leaves room on a narrow path.
+ */
 export function usePolled<T>(
   source: string | undefined,
   read: () => Promise<T>,
   everyMs: number,
   revision = 0,
+  pauseAfter?: (value: T) => number,
 ): Live<T> {
   const [live, change] = useLive<T>(source);
+  const latest = useRef({ source, read });
+  latest.current = { source, read };
   const poll = useMemo(() => {
     let [isReading, isWanted, readAt] = [false, false, Infinity];
     return async () => {
@@ -40,12 +49,17 @@ export function usePolled<T>(
       while (isWanted && !isReading) {
         [isReading, isWanted] = [true, false];
         const timer = setTimeout(() => change({ trouble: "no answer in time" }), STALE_MS);
+        let pauseMs = 0;
         try {
-          change({ value: await read(), trouble: undefined });
+          const began = now();
+          const value = await (latest.current.source === source ? latest.current.read : read)();
+          change({ value, trouble: undefined });
+          pauseMs = pauseAfter?.(value) ?? Math.min(now() - began, PAUSE_MAX_MS);
         } catch (error) {
           change({ trouble: messageOf(error) });
         }
         clearTimeout(timer);
+        await sleep(pauseMs);
         [isReading, readAt] = [false, Date.now()];
       }
     };
@@ -77,6 +91,7 @@ export function useFeed<T>(
     let value: T;
     let timer: number | undefined;
     const unsubscribe = client.subscribe(topic, {
+      brief: true,
       snapshot: (view, at) => change({ value: (value = start(view, at)) }),
       update(events, at) {
         for (const event of events) apply?.(value, event, at);

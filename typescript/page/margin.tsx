@@ -53,11 +53,10 @@ export function Alerts() {
   const desk = useDesk();
   const [account, assets] = [desk.account.value, desk.listings.value?.assets];
   if (!account) return null;
-  const expiring = account.claims.find(
-    (it) => it.stage === "expiring" && !withheldCredit(it, assets),
-  );
-  const unheard = account.claims.find((it) => withheldCredit(it, assets));
-  const withheld = account.claims.reduce((sum, it) => sum + withheldCredit(it, assets), 0);
+  const claims = desk.collateral.value?.liens.flatMap((it) => it.claim ?? []) ?? [];
+  const expiring = claims.find((it) => it.stage === "expiring" && !withheldCredit(it, assets));
+  const unheard = claims.find((it) => withheldCredit(it, assets));
+  const withheld = claims.reduce((sum, it) => sum + withheldCredit(it, assets), 0);
   const short = +account.margin.maintenance - +account.margin.equity;
   return (
     <>

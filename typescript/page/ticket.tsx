@@ -236,7 +236,7 @@ function Estimate({
   const source = session.account && JSON.stringify(order);
   const { value: preview, trouble: unread } = usePolled(
     source,
-    () => session.client.preview([orders.place(order!)]),
+    () => session.client.preview([orders.place(order!)], { brief: true }),
     2_000,
     revision,
   );

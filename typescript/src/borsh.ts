@@ -19,12 +19,19 @@ export function integer<T>(
   isSigned: boolean,
   read: (value: T) => bigint,
 ): Encoder<T> {
+  const most = 2n ** BigInt(bits - Number(isSigned)) - 1n;
+  const least = isSigned ? -most - 1n : 0n;
   return (value, out) => {
     let rest = read(value);
-    if (rest !== (isSigned ? BigInt.asIntN(bits, rest) : BigInt.asUintN(bits, rest))) {
-      throw new RangeError(`${String(value)} is out of range`);
+    if (rest < least || rest > most) throw new RangeError(`${String(value)} is out of range`);
+    // Nearly every value fits a double, whose arithmetic is far quicker.
+    let small = Number(rest);
+    if (Number.isSafeInteger(small)) {
+      for (let bit = 0; bit < bits; bit += 8, small = Math.floor(small / 256))
+        out.push(small & 255);
+    } else {
+      for (let bit = 0; bit < bits; bit += 8, rest >>= 8n) out.push(Number(rest & 255n));
     }
-    for (let bit = 0; bit < bits; bit += 8, rest >>= 8n) out.push(Number(rest & 255n));
   };
 }
 
@@ -66,11 +73,12 @@ export function list<T>(item: Encoder<T>): Encoder<T[]> {
 
 /** A misspelt field, such as `reduceOnly`, is refused and never left out. */
 export function record<T extends object>(fields: Fields<T>): Encoder<T> {
-  const names = Object.keys(fields) as (keyof T)[];
+  const pairs = Object.entries(fields) as [keyof T, Encoder<T[keyof T]>][];
+  const names = new Set(Object.keys(fields));
   return (value, out) => {
-    const unknown = Object.keys(value).find((name) => !(name in fields));
-    if (unknown) throw new TypeError(`there is no field "${unknown}"`);
-    for (const name of names) fields[name](value[name], out);
+    for (const name in value)
+      if (!names.has(name)) throw new TypeError(`there is no field "${name}"`);
+    for (const [name, encode] of pairs) encode(value[name], out);
   };
 }
 

@@ -243,8 +243,21 @@ export class Client {
     return (await this.query(VENUE, { type: "book", market, depth })).value;
   }
 
+  /** These markets, or else all, with their best prices, in one read and in order of id. */
+  async tickers(markets?: api.MarketId[]): Promise<api.Ticker[]> {
+    return (await this.query(VENUE, { type: "tickers", markets })).value;
+  }
+
   async account(): Promise<api.Account> {
     return (await this.query(VENUE, { type: "account", account: this.#account() })).value;
+  }
+
+  /** The account with only the orders and claims that are chosen, and by default with none. */
+  async accountPart(
+    chosen: { orders?: api.OrderFilter; claims?: api.LienFilter } = {},
+  ): Promise<api.Account> {
+    const query = { type: "account_part", account: this.#account(), ...chosen } as const;
+    return (await this.query(VENUE, query)).value;
   }
 
   /** Where the collateral is: free, locked, claimed or in flight. */
@@ -254,16 +267,17 @@ export class Client {
     return body(this.api.GET("/v1/accounts/{account}/collateral", { params }));
   }
 
-  /** What `trade` would do to margin and liquidation prices. */
-  async preview(instructions: api.Instruction[]): Promise<api.Preview> {
+  /** What `trade` would do to margin and liquidation prices. A `brief` one lists no orders or claims. */
+  async preview(instructions: api.Instruction[], { brief = false } = {}): Promise<api.Preview> {
+    const type = brief ? "preview_part" : "preview";
     const action = { type: "trade" as const, instructions };
-    return (await this.query(VENUE, { type: "preview", account: this.#account(), action })).value;
+    return (await this.query(VENUE, { type, account: this.#account(), action })).value;
   }
 
   /** Gives `listener` a snapshot and then every update, in order. Call the result to stop. */
   subscribe(topic: api.FeedTopic, listener: FeedListener, ledger = VENUE): () => void {
     if ("account" in topic) fromHex(topic.account, 32);
-    const feed = new Feed(this.gateways, this.#sockets, ledger, topic, listener);
+    const feed = new Feed(this.gateways, this.#sockets, this.reads, ledger, topic, listener);
     return () => feed.close();
   }
 

@@ -64,7 +64,7 @@ export class Commands {
     if (!this.key) throw new TypeError("this client has no key, so it can only read");
     requireSizeInRange(given);
     // The caller may change its own object while this call waits.
-    const action = structuredClone(given);
+    const action = copyOf(given);
     await this.directory.check(ledger, action);
     const { stamp: deadline, term } = await this.#clocks.stampAt(ledger, expires);
     return this.key.sign({
@@ -151,6 +151,15 @@ export class Commands {
         : Infinity;
     return now() + Math.min(this.#deadlineMs, limitMs);
   }
+}
+
+/** `structuredClone` takes several times as long. */
+function copyOf<T>(value: T): T {
+  if (!value || typeof value !== "object") return value;
+  if (Array.isArray(value)) return value.map(copyOf) as T;
+  const copy = { ...value };
+  for (const name in copy) if (typeof copy[name] === "object") copy[name] = copyOf(copy[name]);
+  return copy;
 }
 
 function requireSizeInRange(action: Action): void {

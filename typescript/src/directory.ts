@@ -10,9 +10,11 @@ const KEPT_MS = 1_000;
 /** Only a restore changes what an id names, and it skips a thousand times as many terms as this. */
 const ELECTIONS_MAX = 1_000;
 
-type Kind = "market" | "asset";
-/** A market's `ledger` is the venue. */
-type Names = Record<Kind, AssetName[]>;
+const KINDS = ["market", "asset"] as const;
+
+type Kind = (typeof KINDS)[number];
+/** By id, and by name in lower case. A market's `ledger` is the venue. */
+type Names = Record<Kind, Map<number | string, AssetName>>;
 
 export class Directory {
   readonly #names: Names;
@@ -21,17 +23,11 @@ export class Directory {
 
   constructor(private readonly reads: Reads) {
     const { market = [], asset = [], later = {} } = reads.deployment;
-    this.#names = {
-      market: [...market, ...(later.market ?? [])].map((it) => ({ ...it, ledger: VENUE })),
-      asset: [...asset, ...(later.asset ?? [])],
-    };
+    this.#names = namesOf([...market, ...(later.market ?? [])], [...asset, ...(later.asset ?? [])]);
   }
 
   find(kind: Kind, wanted: string | number): AssetName {
-    const name = String(wanted).toLowerCase();
-    const found = this.#names[kind].find((it) =>
-      typeof wanted === "number" ? it.id === wanted : it.name.toLowerCase() === name,
-    );
+    const found = this.#names[kind].get(typeof wanted === "string" ? wanted.toLowerCase() : wanted);
     if (found) return found;
     throw invalid(
       `there is no ${kind} "${wanted}"; if it was listed lately, call \`listings\` first`,
@@ -41,12 +37,11 @@ export class Directory {
   /** Adds new names. Throws if a name or an id now means something else. */
   learn(listings: Listings): void {
     const listed = namesIn(listings);
-    for (const kind of ["market", "asset"] as const) {
-      const byId = new Map(this.#names[kind].map((it) => [it.id, it]));
-      const byName = new Map(this.#names[kind].map((it) => [it.name.toLowerCase(), it]));
-      for (const it of listed[kind]) {
-        const known = byId.get(it.id) ?? byName.get(it.name.toLowerCase());
-        if (!known) this.#names[kind].push(it);
+    for (const kind of KINDS) {
+      const names = this.#names[kind];
+      for (const it of listed[kind].values()) {
+        const known = names.get(it.id) ?? names.get(it.name.toLowerCase());
+        if (!known) names.set(it.id, it).set(it.name.toLowerCase(), it);
         if (known && (known.id !== it.id || known.name !== it.name || known.ledger !== it.ledger)) {
           throw new FalseAnswer(
             `the gateway lists ${it.name} as ${kind} ${it.id}, but ${known.name} was ${known.id}`,
@@ -58,15 +53,17 @@ export class Directory {
 
   /** Refuses an id that has no known name, or that a restore has given to another. */
   async check(ledger: LedgerId, action: Action): Promise<void> {
-    for (const [kind, id] of listedIds(action)) {
+    const ids = addListedIds(action, { market: new Set(), asset: new Set() });
+    const all = KINDS.flatMap((kind) => [...ids[kind]].map((id) => [kind, id] as const));
+    for (const [kind, id] of all) {
       if (this.reads.deployment[kind]?.[id]?.id === id) continue;
       const { name } = this.find(kind, id);
-      if (ledger === VENUE && this.#listed?.names[kind].every((it) => it.id !== id)) {
+      if (ledger === VENUE && this.#listed?.names[kind].has(id) === false) {
         // It may have been listed since, which no term shows.
         this.#listed = undefined;
         this.#current.forget(VENUE);
       }
-      const now = (await this.#current.get(ledger))[kind].find((it) => it.id === id);
+      const now = (await this.#current.get(ledger))[kind].get(id);
       if (now?.name !== name) throw invalid(`${kind} ${id} is no longer ${name}; connect again`);
     }
   }
@@ -74,7 +71,10 @@ export class Directory {
   async #readNames(ledger: LedgerId): Promise<Names> {
     if (ledger === VENUE) return this.#venueNames();
     const { value } = await this.reads.query(ledger, { type: "supply" });
-    return { market: [], asset: value.map((it) => it.asset) };
+    return namesOf(
+      [],
+      value.map((it) => it.asset),
+    );
   }
 
   /** The listings are long, so they are read again only if a small read's term shows a restore. */
@@ -96,16 +96,29 @@ export function invalid(cause: string): Refused {
 }
 
 function namesIn({ markets, assets }: Listings): Names {
-  return {
-    market: markets.map(({ market: { id, name } }) => ({ id, name, ledger: VENUE })),
-    asset: assets.map((it) => it.asset),
-  };
+  return namesOf(
+    markets.map((it) => it.market),
+    assets.map((it) => it.asset),
+  );
 }
 
-function* listedIds(value: unknown): Generator<[Kind, number]> {
-  if (!value || typeof value !== "object") return;
-  for (const [field, item] of Object.entries(value)) {
-    if ((field === "market" || field === "asset") && typeof item === "number") yield [field, item];
-    else yield* listedIds(item);
+function namesOf(markets: { id: number; name: string }[], assets: AssetName[]): Names {
+  const indexOf = (all: AssetName[]) =>
+    new Map(
+      all
+        .toReversed()
+        .flatMap((it) => [it.id, it.name.toLowerCase()].map((key) => [key, it] as const)),
+    );
+  const market = indexOf(markets.map(({ id, name }) => ({ id, name, ledger: VENUE })));
+  return { market, asset: indexOf(assets) };
+}
+
+/** Adds the markets and assets that `value` names, at any depth. */
+function addListedIds(value: object, ids: Record<Kind, Set<number>>): typeof ids {
+  for (const field in value) {
+    const item = (value as Record<string, unknown>)[field];
+    if ((field === "market" || field === "asset") && typeof item === "number") ids[field].add(item);
+    else if (item && typeof item === "object") addListedIds(item, ids);
   }
+  return ids;
 }

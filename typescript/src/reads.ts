@@ -7,14 +7,19 @@ import { Replicas, unsigned } from "./replicas.js";
 import type { BlockInfo, Deployment, LedgerId, LedgerInfo, Query, View } from "./schema.js";
 
 export const VENUE = 0;
+/** As a limit or a depth, it leaves nothing out. */
+export const ALL = 2 ** 32 - 1;
 /** Refusals that say nothing of a ledger's state, and so need no signature. */
 const BAD_REQUEST = ["malformed", "past_limit"];
 
 /** The answer to a query, and the block that it was read at. */
 export interface Read<Asked extends Query> {
   at: BlockInfo;
-  value: Extract<View, { type: Asked["type"] }>["value"];
+  value: Extract<View, { type: Whole<Asked["type"]> }>["value"];
 }
+
+/** A part has the form of its whole. */
+type Whole<Type> = Type extends `${infer Name}_part` ? Name : Type;
 
 export class Reads {
   readonly replicas: Replicas;
@@ -100,6 +105,14 @@ export class Reads {
             path: { ledger, parent: query.parent },
             query: { after: query.after ?? undefined },
           },
+        });
+      case "account_part":
+      case "holdings_part":
+      case "preview_part":
+      case "tickers":
+        return api.POST("/v1/ledgers/{ledger}/query", {
+          params: { path: { ledger } },
+          body: query,
         });
       default:
         return undefined;

@@ -245,6 +245,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/accounts/{account}/orders/reports": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Several orders, open or finished
+         * @description They are in no particular order, and one that is unknown is left out.
+         */
+        get: operations["order_reports"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/accounts/{account}/orders/{order}": {
         parameters: {
             query?: never;
@@ -704,6 +724,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/ledgers/{ledger}/query": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /**
+         * Any query, with no signature
+         * @description This also gives a part of a large account, and many markets' tickers at once.
+         */
+        post: operations["query"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/ledgers/{ledger}/read": {
         parameters: {
             query?: never;
@@ -872,6 +912,26 @@ export interface paths {
         };
         /** Markets and assets, with their prices */
         get: operations["listings"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/markets/days": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * One candle for each market's trades in the last day
+         * @description A day starts at the first quarter hour of the last 24 hours. A market with no trade is left out.
+         */
+        get: operations["days"];
         put?: never;
         post?: never;
         delete?: never;
@@ -2204,7 +2264,13 @@ export interface components {
             events: components["schemas"]["Event"][];
             /** @enum {string} */
             type: "update";
-        } | {
+        } | (components["schemas"]["Resume"] & {
+            /** Format: u-int64 */
+            id: number;
+        } & {
+            /** @enum {string} */
+            type: "long_snapshot";
+        }) | {
             error: components["schemas"]["Refusal"];
             /** Format: u-int64 */
             id?: number | null;
@@ -2872,6 +2938,19 @@ export interface components {
         };
         /** @enum {string} */
         LienChange: "locked" | "topped_up" | "extended" | "released" | "seized" | "expired";
+        /** @description Chooses among an owner's liens, or the claims and seizures on them. The default chooses none. */
+        LienFilter: {
+            /** @default null */
+            before?: components["schemas"]["LienId"] | null;
+            /**
+             * Format: u-int32
+             * @description At most this many, with the highest ids.
+             * @default 0
+             */
+            limit?: number;
+            /** @default null */
+            only?: components["schemas"]["LienId"] | null;
+        };
         /** @description A lien: its ledger's id, a dash and its serial. */
         LienId: string;
         LienPage: {
@@ -3039,6 +3118,10 @@ export interface components {
             status: components["schemas"]["MarketStatus"];
             /** @enum {string} */
             type: "status";
+        };
+        /** @description One candle for all of a market's trades in the last day. */
+        MarketDay: components["schemas"]["Candle"] & {
+            market: components["schemas"]["MarketId"];
         };
         /** @description One position, at its mark. */
         MarketFigures: {
@@ -3372,6 +3455,24 @@ export interface components {
          * @enum {string}
          */
         OrderChange: "opened" | "amended" | "triggered" | "partly_filled" | "filled" | "cancelled" | "self_trade" | "margin_short" | "link_stale" | "nothing_to_reduce" | "outside_band" | "open_interest_cap" | "dead_mans_switch" | "liquidation" | "prices_stale" | "match_limit" | "would_cross" | "delisted" | "expired" | "protection" | "other_leg_filled";
+        /** @description Chooses among an account's open orders. The default chooses none. */
+        OrderFilter: {
+            /** @default null */
+            before?: components["schemas"]["OrderId"] | null;
+            /**
+             * Format: u-int32
+             * @description At most this many, with the highest ids.
+             * @default 0
+             */
+            limit?: number;
+            /** @default null */
+            market?: components["schemas"]["MarketId"] | null;
+            /**
+             * @description Only these, of which there may be 1,000.
+             * @default null
+             */
+            only?: components["schemas"]["OrderRef"][] | null;
+        };
         /** @description One of an account's groups of orders. */
         OrderGroup: {
             cancel_at?: components["schemas"]["Stamp"] | null;
@@ -3447,6 +3548,9 @@ export interface components {
             status: components["schemas"]["OrderStatus"];
             /** @description When it last changed. Orders that end in one block get successive microseconds. */
             updated: components["schemas"]["Stamp"];
+        };
+        OrderReports: {
+            items: components["schemas"]["OrderReport"][];
         };
         /** @description What revoked one order in version 5. The order's request id ended with a hash of it. */
         OrderSecret: string;
@@ -3528,6 +3632,18 @@ export interface components {
                 /** @description Whether its block was lost when the venue was restored from a backup. */
                 undone: boolean;
             }[];
+            /**
+             * Format: u-int64
+             * @description The `before` of the following page, if there is one.
+             */
+            next?: number | null;
+        };
+        /** @description Part of a list, newest first. */
+        Page_MarketDay: {
+            coverage: components["schemas"]["Coverage"][];
+            items: (components["schemas"]["Candle"] & {
+                market: components["schemas"]["MarketId"];
+            })[];
             /**
              * Format: u-int64
              * @description The `before` of the following page, if there is one.
@@ -3930,6 +4046,26 @@ export interface components {
             owner?: components["schemas"]["Key"] | null;
             /** @enum {string} */
             type: "gate_backlog";
+        } | {
+            account: components["schemas"]["Key"];
+            claims?: components["schemas"]["LienFilter"];
+            orders?: components["schemas"]["OrderFilter"];
+            /** @enum {string} */
+            type: "account_part";
+        } | {
+            liens?: components["schemas"]["LienFilter"];
+            owner: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "holdings_part";
+        } | {
+            account: components["schemas"]["Key"];
+            action: components["schemas"]["Action"];
+            /** @enum {string} */
+            type: "preview_part";
+        } | {
+            markets?: components["schemas"]["MarketId"][] | null;
+            /** @enum {string} */
+            type: "tickers";
         };
         /** @description A message, and its position in its lane. */
         Queued: {
@@ -3939,6 +4075,10 @@ export interface components {
         };
         /** @description A fraction: 0.02 is two percent. */
         Rate: string;
+        /** @description A [`Read`] of whichever view the ledger gave. */
+        ReadView: components["schemas"]["View"] & {
+            at: components["schemas"]["BlockInfo"];
+        };
         ReadWanted: {
             /** @description `linearizable` unless given. */
             consistency?: components["schemas"]["Consistency"];
@@ -4933,6 +5073,12 @@ export interface components {
             ledgers: components["schemas"]["LedgerSurvey"][];
             links: components["schemas"]["LinkSurvey"][];
         };
+        /** @description A market, and the best price on each side of its book. */
+        Ticker: {
+            ask?: components["schemas"]["Level"] | null;
+            bid?: components["schemas"]["Level"] | null;
+            listed: components["schemas"]["ListedMarket"];
+        };
         /**
          * @description The units of an asset ever seized from `owner`, and ever paid to it. They wrap around at 2⁶⁴
          *     millionths.
@@ -5214,6 +5360,10 @@ export interface components {
             /** @enum {string} */
             type: "gate_backlog";
             value: components["schemas"]["GateBacklog"];
+        } | {
+            /** @enum {string} */
+            type: "tickers";
+            value: components["schemas"]["Ticker"][];
         };
         /** @description The value that an account's orders have traded. The larger of the two decides its tier. */
         Volume: {
@@ -5368,6 +5518,7 @@ export type LedgerView = components['schemas']['LedgerView'];
 export type Level = components['schemas']['Level'];
 export type Lien = components['schemas']['Lien'];
 export type LienChange = components['schemas']['LienChange'];
+export type LienFilter = components['schemas']['LienFilter'];
 export type LienId = components['schemas']['LienId'];
 export type LienPage = components['schemas']['LienPage'];
 export type LienScan = components['schemas']['LienScan'];
@@ -5383,6 +5534,7 @@ export type Listings = components['schemas']['Listings'];
 export type Margin = components['schemas']['Margin'];
 export type Market = components['schemas']['Market'];
 export type MarketChange = components['schemas']['MarketChange'];
+export type MarketDay = components['schemas']['MarketDay'];
 export type MarketFigures = components['schemas']['MarketFigures'];
 export type MarketId = components['schemas']['MarketId'];
 export type MarketName = components['schemas']['MarketName'];
@@ -5398,6 +5550,7 @@ export type OpenOptions = components['schemas']['OpenOptions'];
 export type OpenOrder = components['schemas']['OpenOrder'];
 export type Operation = components['schemas']['Operation'];
 export type OrderChange = components['schemas']['OrderChange'];
+export type OrderFilter = components['schemas']['OrderFilter'];
 export type OrderGroup = components['schemas']['OrderGroup'];
 export type OrderId = components['schemas']['OrderId'];
 export type OrderKind = components['schemas']['OrderKind'];
@@ -5405,6 +5558,7 @@ export type OrderOptions = components['schemas']['OrderOptions'];
 export type OrderPage = components['schemas']['OrderPage'];
 export type OrderRef = components['schemas']['OrderRef'];
 export type OrderReport = components['schemas']['OrderReport'];
+export type OrderReports = components['schemas']['OrderReports'];
 export type OrderSecret = components['schemas']['OrderSecret'];
 export type OrderStatus = components['schemas']['OrderStatus'];
 export type OutcomeWanted = components['schemas']['OutcomeWanted'];
@@ -5413,6 +5567,7 @@ export type OwnedClaim = components['schemas']['OwnedClaim'];
 export type PageCandle = components['schemas']['Page_Candle'];
 export type PageEntry = components['schemas']['Page_Entry'];
 export type PageFundingRate = components['schemas']['Page_FundingRate'];
+export type PageMarketDay = components['schemas']['Page_MarketDay'];
 export type PageOrderReport = components['schemas']['Page_OrderReport'];
 export type PageProven = components['schemas']['Page_Proven'];
 export type ParkedDeposit = components['schemas']['ParkedDeposit'];
@@ -5441,6 +5596,7 @@ export type Proven = components['schemas']['Proven'];
 export type Query = components['schemas']['Query'];
 export type Queued = components['schemas']['Queued'];
 export type Rate = components['schemas']['Rate'];
+export type ReadView = components['schemas']['ReadView'];
 export type ReadWanted = components['schemas']['ReadWanted'];
 export type ReadAccount = components['schemas']['Read_Account'];
 export type ReadAmount = components['schemas']['Read_Amount'];
@@ -5517,6 +5673,7 @@ export type SubAccountKeys = components['schemas']['SubAccountKeys'];
 export type Subject = components['schemas']['Subject'];
 export type Supply = components['schemas']['Supply'];
 export type Survey = components['schemas']['Survey'];
+export type Ticker = components['schemas']['Ticker'];
 export type Totals = components['schemas']['Totals'];
 export type Trade = components['schemas']['Trade'];
 export type TradeId = components['schemas']['TradeId'];
@@ -6187,6 +6344,8 @@ export interface operations {
                 from?: string;
                 /** @description Before this time. */
                 to?: string;
+                /** @description End the period with the millisecond of this many of its oldest entries, to read a list forwards. */
+                oldest?: number;
                 /** @description The `next` of the page before. Leave it out for the newest. */
                 before?: number;
                 /** @description 100 unless given. */
@@ -6276,6 +6435,8 @@ export interface operations {
                 from?: string;
                 /** @description Before this time. */
                 to?: string;
+                /** @description End the period with the millisecond of this many of its oldest entries, to read a list forwards. */
+                oldest?: number;
                 /** @description The `next` of the page before. Leave it out for the newest. */
                 before?: number;
                 /** @description 100 unless given. */
@@ -6630,6 +6791,85 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Page_OrderReport"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    order_reports: {
+        parameters: {
+            query: {
+                /** @description Up to 1,000 ids or client ids, with commas between them. */
+                orders: string;
+            };
+            header?: never;
+            path: {
+                account: components["schemas"]["Key"];
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Several orders, open or finished */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["OrderReports"];
                 };
             };
             /** @description The request is wrong */
@@ -8775,6 +9015,108 @@ export interface operations {
             };
         };
     };
+    query: {
+        parameters: {
+            query?: {
+                /** @description `linearizable` unless given. */
+                consistency?: "linearizable" | "committed";
+            };
+            header?: never;
+            path: {
+                /** @description Its id or its name */
+                ledger: string;
+            };
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Query"];
+            };
+        };
+        responses: {
+            /** @description Any query, with no signature */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ReadView"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body came too slowly */
+            408: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
     read: {
         parameters: {
             query?: never;
@@ -9559,6 +9901,83 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Read_Listings"];
+                };
+            };
+            /** @description The request is wrong */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The Host or Origin is not this gateway's */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description There is no such thing */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description Overloaded: wait, and resend */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description The history is damaged */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+            /** @description No answer in time: wait, and resend */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Problem"];
+                };
+            };
+        };
+    };
+    days: {
+        parameters: {
+            query?: {
+                /** @description Only these ids, with commas between them. */
+                markets?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description One candle for each market's trades in the last day */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Page_MarketDay"];
                 };
             };
             /** @description The request is wrong */

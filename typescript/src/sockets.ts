@@ -6,6 +6,8 @@ import { CLOSED, type Gateways } from "./gateways.js";
 import type { FeedMessage, FeedTopic, LedgerId, Resume } from "./schema.js";
 import { ATTEMPT_MS } from "./time.js";
 
+/** A gateway that knows the second leaves long snapshots to HTTP, where their progress can be seen. */
+const PROTOCOLS = ["tidewater.commands", "tidewater.short-snapshots"];
 /** How often feeds ask how far they have come, so that a quiet one can resume from there. */
 const MARK_MS = 1_000;
 /** A socket is given up once a mark has waited this long behind other messages. */
@@ -40,7 +42,7 @@ export class Socket {
   #lateBeats?: number;
 
   constructor(readonly url: string) {
-    this.#socket = new WebSocket(`${url.replace("http", "ws")}/v1/feeds`, "tidewater.commands");
+    this.#socket = new WebSocket(`${url.replace("http", "ws")}/v1/feeds`, PROTOCOLS);
     this.opened = new Promise((resolve, reject) => {
       this.#socket.onopen = () => resolve();
       this.#failToOpen = reject;

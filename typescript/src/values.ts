@@ -14,6 +14,7 @@ const MICROSECONDS: Record<string, bigint> = {
   month: 2_630_016n * SECOND,
   year: 31_557_600n * SECOND,
 };
+const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 const DURATION_PART = /(\d+) *(?:(day|month|year)s?|(us|ms|[smhd])) */gy;
 
 /** `"1.5"` gives `1500000n`. */
@@ -47,11 +48,15 @@ export function fromHex(text: string, length: number): Bytes {
   if (text?.length !== 2 * length || /[^0-9a-f]/i.test(text)) {
     throw new RangeError(`"${text}" is not ${2 * length} hex digits`);
   }
-  return new Uint8Array(length).map((_, at) => parseInt(text.slice(2 * at, 2 * at + 2), 16));
+  const bytes = new Uint8Array(length);
+  for (let at = 0; at < length; at++) bytes[at] = parseInt(text.slice(2 * at, 2 * at + 2), 16);
+  return bytes;
 }
 
 export function toHex(bytes: Bytes | ArrayBuffer): string {
-  return Array.from(new Uint8Array(bytes), (it) => it.toString(16).padStart(2, "0")).join("");
+  let text = "";
+  for (const byte of new Uint8Array(bytes)) text += HEX[byte];
+  return text;
 }
 
 export function joined(parts: Uint8Array[]): Bytes {

@@ -8,7 +8,7 @@
 import { FalseAnswer, Refused, Unreachable, messageOf } from "./errors.js";
 import { type Gateways, Incomplete } from "./gateways.js";
 import { joinLiens, totals } from "./liens.js";
-import { type Read, type Reads, VENUE } from "./reads.js";
+import { type Read, type Reads, ALL, VENUE } from "./reads.js";
 import type * as api from "./schema.js";
 import { backoffMs, now, sleep } from "./time.js";
 
@@ -24,7 +24,7 @@ type Part<Type> = Partial<Read<Extract<api.Query, { type: Type }>>> & { error?: 
 
 interface Home {
   overview: Part<"ledger">;
-  holdings: Part<"holdings">;
+  holdings: Part<"holdings_part">;
   locks: Part<"unacknowledged">;
   /** From the venue. */
   payouts: Part<"unacknowledged">;
@@ -92,7 +92,7 @@ class Survey {
     const { owner } = this;
     const parts = [
       this.#read(id, LEDGER),
-      this.#read(id, { type: "holdings", owner }),
+      this.#read(id, { type: "holdings_part", owner, liens: { limit: ALL } }),
       this.#read(id, { type: "unacknowledged", peer: VENUE, owner }),
       this.#read(VENUE, { type: "unacknowledged", peer: id, owner }),
     ] as const;
@@ -107,10 +107,11 @@ class Survey {
   }
 
   /** Its links and the account. If it has just been silent, it is not waited for again. */
-  async #askVenue(earlier: Home["payouts"][]): Promise<[Part<"ledger">, Part<"account">]> {
+  async #askVenue(earlier: Home["payouts"][]): Promise<[Part<"ledger">, Part<"account_part">]> {
     const silence = { error: earlier[0]?.error };
     if (earlier.length && !earlier.some((it) => it.at)) return [silence, silence];
-    const readAccount = () => this.#read(VENUE, { type: "account", account: this.owner });
+    const part = { type: "account_part", account: this.owner, claims: { limit: ALL } } as const;
+    const readAccount = () => this.#read(VENUE, part);
     const [links, account] = await Promise.all([this.#read(VENUE, LEDGER), readAccount()]);
     // Without the links, an added ledger would be left out unnoticed.
     if (!links.at) return [links, { error: links.error }];
@@ -125,7 +126,7 @@ class Survey {
     ledger: api.LedgerId,
     home: Home,
     overview: Part<"ledger">,
-    account: Part<"account">,
+    account: Part<"account_part">,
   ): Promise<api.LienWhereabouts[]> {
     const [link, back] = [linkTo(overview, ledger), linkTo(home.overview, VENUE)];
     const hasClaims = account.value?.claims.some((it) => it.lien.startsWith(`${ledger}-`));

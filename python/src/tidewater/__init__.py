@@ -5,6 +5,7 @@ from .blocking import Client
 from .client import AsyncClient
 from .errors import (
     FalseAnswer,
+    FeedBehind,
     HistoryIncomplete,
     LockReturned,
     OutcomeUnknown,
@@ -21,6 +22,7 @@ __all__ = [
     "AsyncClient",
     "Client",
     "FalseAnswer",
+    "FeedBehind",
     "HistoryIncomplete",
     "LockReturned",
     "OutcomeUnknown",

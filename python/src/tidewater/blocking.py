@@ -16,6 +16,7 @@ from .client import AsyncClient
 from .errors import Closed
 from .feeds import Snapshot, Update
 from .keys import SecretKey
+from .models import Market
 from .worker import Worker
 
 Arguments = ParamSpec("Arguments")
@@ -104,11 +105,12 @@ class Client:
     listings = _call(AsyncClient.listings)
     venue_stamp = _call(AsyncClient.venue_stamp)
     adopt_names = _call(AsyncClient.adopt_names)
-    market = _call(AsyncClient.market)
     asset = _call(AsyncClient.asset)
     book = _call(AsyncClient.book)
+    tickers = _call(AsyncClient.tickers)
     trades = _call(AsyncClient.trades)
     account = _call(AsyncClient.account)
+    account_part = _call(AsyncClient.account_part)
     margin = _call(AsyncClient.margin)
     collateral = _call(AsyncClient.collateral)
     proven_account = _call(AsyncClient.proven_account)
@@ -119,10 +121,12 @@ class Client:
     save_statement = _call(AsyncClient.save_statement)
     history = _iterate(AsyncClient.history)
     order_status = _call(AsyncClient.order_status)
+    order_reports = _call(AsyncClient.order_reports)
     open_orders = _iterate(AsyncClient.open_orders)
     finished_orders = _iterate(AsyncClient.finished_orders)
     fills = _iterate(AsyncClient.fills)
     candles = _iterate(AsyncClient.candles)
+    days = _call(AsyncClient.days)
     funding = _iterate(AsyncClient.funding)
     feed = _iterate(AsyncClient.feed, ends_on_close=True)
     what_if = _call(AsyncClient.what_if)
@@ -132,6 +136,12 @@ class Client:
     sign = _call(AsyncClient.sign)
     resend = _call(AsyncClient.resend)
     execute = _call(AsyncClient.execute)
+
+    def market(self, name: str | int) -> Market:
+        """A market's terms, by name or id. They may be as old as the last call of `listings`."""
+        # A maker asks for each quote, and waking the other thread costs more than the quote does.
+        known = None if self._is_closed else self._client._directory.known_market(name)
+        return known or self._run(self._client.market(name))
 
     async def async_feed(
         self, *args: Any, **kwargs: Any

@@ -4,7 +4,7 @@ import asyncio
 import io
 import os
 import time
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from decimal import Decimal
 from ssl import SSLContext
@@ -20,11 +20,12 @@ from .encoding import lien_parts
 from .errors import LockReturned, Refused, TidewaterError, Unreachable, reading_answer
 from .files import whole_file
 from .gate import Attested, Backlog, Gate, Redeemed, Slot
-from .history import OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
+from .history import PAGE_SIZE, OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
 from .keys import SecretKey, public_key, usable_key
 from .orders import reference
 from .proofs.reads import ProvenReads
-from .reads import Reads
+from .reads import ALL, Reads
+from .results import results_in
 from .sockets import Sockets
 from .transport import Incomplete, Transport, json_reader, pauses
 from .trust import Trust
@@ -273,7 +274,9 @@ class AsyncClient:
         give_up, waits = uptime() + self._transport.patience, pauses()
         home = lien_parts(lien.id)[:1]
         while uptime() < give_up:
-            collateral = await self._collateral(lien.owner, treasury.if_whole, home)
+            collateral = await self._collateral(
+                lien.owner, treasury.if_whole, home, {"only": lien.id}
+            )
             it = next((it for it in collateral.liens if it.id == lien.id), None)
             heard = [reading.ledger for reading in collateral.ledgers if reading.at]
             if it is None and home[0] in heard:
@@ -336,23 +339,27 @@ class AsyncClient:
 
     async def sub_accounts(self, account: str | None = None) -> list[str]:
         """The keys of the sub-accounts that hold or owe anything, on any ledger that answers."""
-        parent, found = self._owner(account), set[str]()
-        readings = (await self.collateral(parent)).ledgers
-        for ledger in (id for id, reading in enumerate(readings) if reading.at):
+        parent = self._owner(account)
+
+        async def keys_on(ledger: int) -> list[str]:
             query: Json = {"type": "sub_accounts", "parent": parent, "after": None}
             try:
-                found.update(page := await self._reads.value(ledger, query, _each(public_key)))
+                found = page = await self._reads.value(ledger, query, _each(public_key))
             except Refused as refusal:
                 # The venue does not know this query before version 4.
                 if refusal.code == "wrong_ledger":
-                    continue
+                    return []
                 raise
             while len(page) == sub_accounts.PAGE_MAX:
                 after = page[-1]
                 page = await self._reads.value(ledger, query | {"after": after}, _each(public_key))
                 page = [key for key in page if key > after]
-                found.update(page)
-        return sorted(found)
+                found = found + page
+            return found
+
+        readings = (await self._collateral(parent, treasury.if_whole, liens={"limit": 0})).ledgers
+        lists = await asyncio.gather(*(keys_on(id) for id, it in enumerate(readings) if it.at))
+        return sorted({key for keys in lists for key in keys})
 
     async def move_collateral(
         self,
@@ -384,7 +391,7 @@ class AsyncClient:
         """Runs instructions from `orders`, and returns a result for each, refused or not."""
         action = {"type": "trade", "account": self._acts_for, "instructions": instructions}
         done = await self.execute(VENUE, action, call=call)
-        return [models.Result.model_validate(result) for result in done["results"]]
+        return results_in(done)
 
     async def order(self, instruction: Json, *, call: Call | None = None) -> models.Result:
         """Runs one instruction, and raises `Refused` if it is."""
@@ -434,15 +441,23 @@ class AsyncClient:
         fields = {"agent": key, "life": _optional(duration_text, life)}
         await self.execute(VENUE, {"type": "approve_agent", **fields})
 
-    async def preview(self, *instructions: Json) -> models.Preview:
-        """What `trade` would do to margin and liquidation prices."""
-        return await self._preview({"type": "trade", "instructions": instructions})
+    async def preview(self, *instructions: Json, brief: bool = False) -> models.Preview:
+        """What `trade` would do to margin and liquidation prices.
+
+        A `brief` one leaves out the account's orders and claims, which may be long.
+        """
+        return await self._preview({"type": "trade", "instructions": instructions}, brief)
 
     async def preview_release(
-        self, lien: str, amount: Number | None = None, *, seize_max: Number | None = None
+        self,
+        lien: str,
+        amount: Number | None = None,
+        *,
+        seize_max: Number | None = None,
+        brief: bool = False,
     ) -> models.Preview:
         """What `release` would free, and in `seizures` what it would take first."""
-        return await self._preview(_release(lien, amount, seize_max))
+        return await self._preview(_release(lien, amount, seize_max), brief)
 
     # Reading
 
@@ -470,12 +485,39 @@ class AsyncClient:
         query = {"type": "book", "market": (await self.market(market)).id, "depth": depth}
         return await self._reads.value(VENUE, query, models.Book.model_validate)
 
+    async def tickers(self, markets: Iterable[str | int] | None = None) -> list[models.Ticker]:
+        """These markets, or else all, with their best prices, in one read and in order of id."""
+        query = {"type": "tickers", "markets": await self._market_ids(markets)}
+        return await self._reads.value(VENUE, query, _each(models.Ticker.model_validate))
+
     async def trades(self, market: str | int) -> list[models.Trade]:
         query = {"type": "trades", "market": (await self.market(market)).id}
         return await self._reads.value(VENUE, query, _each(models.Trade.model_validate))
 
     async def account(self, account: str | None = None) -> models.Account:
         query = {"type": "account", "account": self._owner(account)}
+        return await self._reads.value(VENUE, query, models.Account.model_validate)
+
+    async def account_part(
+        self,
+        account: str | None = None,
+        *,
+        orders: int | Sequence[Json] = 0,
+        market: str | int | None = None,
+        claims: int = 0,
+    ) -> models.Account:
+        """An account with only its newest `orders` and `claims`, and by default with none.
+
+        `orders` may instead list up to 1,000 names from `orders.reference`. `market` leaves out the
+        orders in any other.
+        """
+        chosen: Json = (
+            {"limit": orders} if isinstance(orders, int) else {"limit": ALL, "only": orders}
+        )
+        if market is not None:
+            chosen["market"] = (await self.market(market)).id
+        part = {"account": self._owner(account), "orders": chosen, "claims": {"limit": claims}}
+        query = {"type": "account_part", **part}
         return await self._reads.value(VENUE, query, models.Account.model_validate)
 
     async def margin(self, account: str | None = None) -> models.Margin:
@@ -556,13 +598,15 @@ class AsyncClient:
         until: Time | None = None,
         on_gap: OnGap = refuse_gap,
         undone: bool = False,
+        oldest: int | None = None,
     ) -> AsyncGenerator[models.HistoryItem, None]:
         """Fills, funding, seizures and the rest, newest first, fetched a page at a time.
 
         Where the history lacks blocks, this raises `HistoryIncomplete`, or calls `on_gap` and goes
-        on. Entries that a restore has undone are left out, unless `undone` is set.
+        on. Entries that a restore has undone are left out, unless `undone` is set. `oldest` ends
+        the period with the millisecond of that many of its oldest entries, to read a list forwards.
         """
-        query = {"kind": kind, **_filter(market, since, until)}
+        query = {"kind": kind, "oldest": oldest, **_filter(market, since, until)}
         path, parse = self._path(account) + "/history", models.HistoryItem.model_validate
         async for item in Pages(self._transport, path, query, parse).items(on_gap, undone):
             yield item
@@ -578,6 +622,18 @@ class AsyncClient:
         [name] = reference(order, client_id).values()
         path = f"{self._path(account)}/orders/{name}"
         return await self._transport.json(path, "status", models.OrderReport.model_validate)
+
+    async def order_reports(
+        self, orders: Iterable[int], *, account: str | None = None
+    ) -> list[models.OrderReport]:
+        """`order_status` for many ids at once, in any order. One that is unknown is left out."""
+        ids, parse = list(map(str, orders)), _each(models.OrderReport.model_validate)
+        route = f"{self._path(account)}/orders/reports?orders="
+        paths = [route + ",".join(ids[at : at + PAGE_SIZE]) for at in range(0, len(ids), PAGE_SIZE)]
+        reads = [
+            self._transport.json(path, "items", lambda it: parse(it["items"])) for path in paths
+        ]
+        return [report for page in await asyncio.gather(*reads) for report in page]
 
     async def open_orders(
         self, market: str | int | None = None, *, account: str | None = None
@@ -623,9 +679,11 @@ class AsyncClient:
         until: Time | None = None,
         account: str | None = None,
         on_gap: OnGap = refuse_gap,
+        oldest: int | None = None,
     ) -> AsyncGenerator[models.PastFill, None]:
-        """Newest first, from those of every command that has been acknowledged."""
+        """Newest first, from those of every acknowledged command. `oldest` is as for `history`."""
         path, query = self._path(account) + "/fills", _filter(market, since, until)
+        query["oldest"] = oldest
         pages = Pages(self._transport, path, query, past_fill, must_be_current=True)
         async for item in pages.items(on_gap):
             yield item
@@ -647,6 +705,17 @@ class AsyncClient:
         pages = Pages(self._transport, path, query, models.Candle.model_validate, sorted_by="start")
         async for item in pages.items(on_gap):
             yield item
+
+    async def days(
+        self, markets: Iterable[str | int] | None = None, *, on_gap: OnGap = refuse_gap
+    ) -> list[models.MarketDay]:
+        """One candle of the last day's trades in each of these markets, or of all, with any."""
+        ids, parse = await self._market_ids(markets), models.MarketDay.model_validate
+        if ids == []:
+            return []
+        query = {"markets": ids and ",".join(map(str, ids)), "limit": None}
+        pages = Pages(self._transport, "/v1/markets/days", query, parse, sorted_by="start")
+        return [item async for item in pages.items(on_gap)]
 
     async def funding(
         self,
@@ -672,10 +741,12 @@ class AsyncClient:
         levels: int | None = None,
         *,
         ledger: int = VENUE,
+        brief: bool = False,
     ) -> AsyncGenerator[feeds.Snapshot | feeds.Update, None]:
         """A snapshot and then every update, in order, reconnecting until `close`.
 
-        `depth` gives only snapshots, of a book's best 20 `levels` unless told otherwise.
+        `depth` gives only snapshots, of a book's best 20 `levels` unless told otherwise. With
+        `brief`, a large account's snapshot leaves out its orders, claims and liens.
         """
         subject: Json = {}
         if levels is not None and topic != "depth":
@@ -688,7 +759,8 @@ class AsyncClient:
             subject = {"account": self._account()}
         if topic == "depth":
             subject["levels"] = 20 if levels is None else levels
-        feed = feeds.Feed(self._transport, self._sockets, ledger, {"type": topic, **subject})
+        subject = {"type": topic, **subject}
+        feed = feeds.Feed(self._transport, self._sockets, self._reads, ledger, subject, brief)
         try:
             while item := await feed.next():
                 yield item
@@ -819,12 +891,16 @@ class AsyncClient:
         owner: str,
         judge: Callable[[models.Collateral], models.Collateral],
         only: Sequence[int] | None = None,
+        liens: Json | None = None,
     ) -> models.Collateral:
-        """From the first gateway whose answer `judge` takes. It may be of `only` some ledgers."""
+        """From the first gateway whose answer `judge` takes.
+
+        It may have `only` some ledgers, and only the `liens` that a filter chooses.
+        """
 
         async def ask(url: str, seconds: float, _: bool) -> models.Collateral:
             if not self._trust.trusts_gateway:
-                return judge(await self._whereabouts.at(url, owner, only))
+                return judge(await self._whereabouts.at(url, owner, only, liens))
             path = self._path(owner) + "/collateral"
             return judge(await self._transport.once(url, path, treasury.read, seconds=seconds))
 
@@ -845,9 +921,16 @@ class AsyncClient:
             action = {"type": "approve_keeper", "asset": id, "terms": terms}
             await self.execute(found.ledger, action, call=call)
 
-    async def _preview(self, action: Json) -> models.Preview:
-        query = {"type": "preview", "account": self._owner(None), "action": action}
+    async def _preview(self, action: Json, is_brief: bool) -> models.Preview:
+        query = {
+            "type": "preview_part" if is_brief else "preview",
+            "account": self._owner(None),
+            "action": action,
+        }
         return await self._reads.value(VENUE, query, models.Preview.model_validate)
+
+    async def _market_ids(self, markets: Iterable[str | int] | None) -> list[int] | None:
+        return None if markets is None else [(await self.market(it)).id for it in markets]
 
     def _account(self) -> str:
         if account := self._acts_for or (self._key and self._key.public):

@@ -14,6 +14,7 @@ from .barriers import Barriers, new_request
 from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
+from .encoding import EncodedCommand
 from .errors import OutcomeUnknown, Refused, Unreachable
 from .keys import SecretKey
 from .loops import PerLoop
@@ -62,9 +63,10 @@ class Commands:
         self.child = account if key and account and is_parent(key.public, account) else None
         """The same, if it is the key's sub-account."""
 
-    async def sign(
-        self, ledger: int, action: Json, called: float, number: int | None = None
-    ) -> Json:
+    async def sign(self, ledger: int, action: Json, called: float) -> Json:
+        return _plain(await self._sign(ledger, action, called, None))
+
+    async def _sign(self, ledger: int, action: Json, called: float, number: int | None) -> Json:
         if self._key is None:
             raise ValueError("this client has no key, so it can only read")
         if self.child:
@@ -86,7 +88,7 @@ class Commands:
         }
         if is_plain_report:
             command = await self.reports.timed(command, called)
-        return self._key.sign(command)
+        return self._key.sign(EncodedCommand(command))
 
     async def execute(self, ledger: int, action: Json, call: Call | None) -> Json:
         with self.order.place(ledger, call) as call:
@@ -95,7 +97,7 @@ class Commands:
             await self.order.route(call, ledger, expires)
             gateway, asked = self._transport.url, uptime()
             number = call.number if action.get("type") == "trade" else None
-            signed = await self.sign(ledger, action, call.began, number)
+            signed = await self._sign(ledger, action, call.began, number)
             if uptime() - asked > expires - call.began:
                 self._transport.leave(gateway)
             call.only_cancels = only_cancels(action)
@@ -130,12 +132,12 @@ class Commands:
                 warn_of_skipped(answer)
             return answer
         except Unreachable as error:
-            raise OutcomeUnknown(signed, error) from error
+            raise OutcomeUnknown(_plain(signed), error) from error
         except Refused as refusal:
             if refusal.code.startswith("deadline"):
                 self._clocks.forget()
             if may_run(refusal):
-                raise OutcomeUnknown(signed, refusal) from refusal
+                raise OutcomeUnknown(_plain(signed), refusal) from refusal
             raise
 
     async def _send(
@@ -182,6 +184,11 @@ class Commands:
                 " For this key's own account, use a client without `account`"
             )
             raise Refused({"code": "not_allowed", "message": message})
+
+
+def _plain(signed: Json) -> Json:
+    """A copy that its user may change."""
+    return signed | {"command": dict(signed["command"])}
 
 
 def _opens_risk(action: Json) -> bool:

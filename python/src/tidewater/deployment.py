@@ -16,6 +16,7 @@ from .models import Listings, Model
 from .values import Json
 
 Kind = Literal["market", "asset"]
+_KINDS = ("market", "asset")
 
 
 class Name(Model):
@@ -59,9 +60,6 @@ class Deployment(Names):
 
     def names(self, kind: Kind) -> list[Name]:
         return [*getattr(self, kind), *getattr(self.later, kind)]
-
-    def is_founding(self, kind: Kind, id: int) -> bool:
-        return any(it.id == id for it in getattr(self, kind))
 
     def find(self, kind: Kind, name: str | int) -> Name | None:
         return next((it for it in self.names(kind) if is_called(it.id, it.name, name)), None)
@@ -135,13 +133,17 @@ def _read(path: Path) -> Deployment:
         raise ValueError(f"{path} is not a deployment file: {error}") from None
 
 
-def listed_ids(value: Any) -> Iterator[tuple[Kind, int]]:
-    if isinstance(value, list | tuple):
-        for item in value:
-            yield from listed_ids(item)
-    elif isinstance(value, dict):
-        for field, item in value.items():
-            if field in ("market", "asset") and item is not None:
-                yield field, item if isinstance(item, int) else int(item)
-            else:
-                yield from listed_ids(item)
+def listed_ids(action: Json) -> Iterator[tuple[Kind, int]]:
+    """The markets and assets that an action names, at any depth."""
+    values: list[Any] = [action]
+    for value in values:
+        if isinstance(value, list | tuple):
+            values += value
+        elif isinstance(value, dict):
+            for field, item in value.items():
+                if item is None or (type(item) is str and field not in _KINDS):
+                    continue
+                if field in _KINDS:
+                    yield field, item if isinstance(item, int) else int(item)
+                else:
+                    values.append(item)

@@ -1,9 +1,9 @@
 """What names mean: by the deployment file for the founding, and by the ledgers since."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import TypeVar
+from typing import cast, get_args
 
 from .calls import VENUE
 from .deployment import Kind, Name, is_called, listed_ids
@@ -23,14 +23,15 @@ ELECTIONS_MAX = 1_000
 """Only a restore changes what an id names, and it skips a thousand times as many terms as this."""
 SMALL_READ = {"type": "margin", "account": "0" * 64}
 
-Listed = TypeVar("Listed", Market, Asset)
-
 
 class Directory:
     def __init__(self, reads: Reads, trust: Trust) -> None:
         self._reads, self._trust, self._shared = reads, trust, SharedReads()
-        self._listings = Listings(markets=[], assets=[])
-        self._listed_at = 0.0
+        self._index: dict[tuple[Kind, str | int], Market | Asset] = {}
+        """What is listed, by its id and by its name in lower case."""
+        self._founding: frozenset[tuple[Kind, int]] = frozenset()
+        self._renewed_at = 0.0
+        """When the venue was last asked whether the listings' names still hold."""
         self._listed_in: int | None = None
         """The venue's term when the listings were read."""
         self._names: dict[int, tuple[float, dict[tuple[Kind, int], str]]] = {}
@@ -43,7 +44,7 @@ class Directory:
         """Refuses an id that `ledger` has given to another name."""
         await self._note_file_names()
         for kind, id in listed_ids(action):
-            if await self._is_founding(kind, id):
+            if self._is_confirmed(ledger, kind, id) or await self._is_founding(kind, id):
                 continue
             if ledger == 0 and ledger in self._names and (kind, id) not in self._names[ledger][1]:
                 self._listed_in = None  # It may have been listed since, which no term shows.
@@ -66,12 +67,13 @@ class Directory:
         listings, term = await self._reads.whole(VENUE, {"type": "listings"}, _listings_in)
         if file := await self._trust.file():
             file.check_listings(listings)
-        self._listings, self._listed_at = listings, asked
+        self._renewed_at = asked
         self._listed_in = term
         markets, assets = (
             [it.market for it in listings.markets],
             [it.asset for it in listings.assets],
         )
+        self._index = _index_of("market", markets) | _index_of("asset", assets)
         self._note_names(0, asked, _by_id(markets, assets))
         return listings
 
@@ -80,23 +82,29 @@ class Directory:
         self._first_names |= self._names[0][1]
 
     async def market(self, name: str | int) -> Market:
-        return await self._find("market", name, lambda it: [m.market for m in it.markets])
+        return cast(Market, await self._find("market", name))
+
+    def known_market(self, name: str | int) -> Market | None:
+        """What `market` would give, if that needs no read. Any thread may call this."""
+        found = self._look_up("market", name)
+        if not found or (_is_old(self._renewed_at) and ("market", found.id) not in self._founding):
+            return None
+        self._require_unchanged("market", name, found)
+        return cast(Market, found)
 
     async def asset(self, name: str | int) -> Asset:
-        return await self._find("asset", name, lambda it: [a.asset for a in it.assets])
+        return cast(Asset, await self._find("asset", name))
 
     async def priced(self, name: str) -> list[tuple[Kind, int]]:
         """The market called `name`, the asset, or both."""
 
-        def search(listings: Listings) -> list[Kind]:
-            names: dict[Kind, list[str]] = {
-                "market": [it.market.name.lower() for it in listings.markets],
-                "asset": [it.asset.name.lower() for it in listings.assets],
-            }
-            return [kind for kind in names if name.lower() in names[kind]]
+        def search() -> list[Kind]:
+            return [kind for kind in get_args(Kind) if self._look_up(kind, name)]
 
+        if not search():
+            await self.listings()
         # If it is neither, looking for the market says so.
-        kinds = search(self._listings) or search(await self.listings()) or ["market"]
+        kinds = search() or ["market"]
         found = [
             await self.market(name) if it == "market" else await self.asset(name) for it in kinds
         ]
@@ -177,36 +185,47 @@ class Directory:
             asked = uptime()
             term = await self._reads.whole(VENUE, SMALL_READ, _term_of)
             if 0 <= term - self._listed_in < ELECTIONS_MAX:
-                self._names[0] = asked, self._names[0][1]
+                self._names[0], self._renewed_at = (asked, self._names[0][1]), asked
                 return
         await self.listings()
 
+    def _is_confirmed(self, ledger: int, kind: Kind, id: int) -> bool:
+        """Whether `id` is known, with no read, to have the name that it was meant for."""
+        if (kind, id) in self._founding:
+            return True
+        asked, names = self._names.get(ledger, (0.0, {}))
+        meant = id.name if isinstance(id, NamedId) else self._first_names.get((kind, id), "")
+        return names.get((kind, id)) == meant and not _is_old(asked)
+
     async def _is_founding(self, kind: Kind, id: int) -> bool:
-        return (await self._trust.deployment()).is_founding(kind, id)
+        if not self._founding:
+            deployment = await self._trust.deployment()
+            self._founding = frozenset(_by_id(deployment.market, deployment.asset))
+        return (kind, id) in self._founding
 
     async def _renew(self, kind: Kind, id: int) -> None:
         """Reads the listings again if `id` may have changed. History outlasts a silent venue."""
-        if _is_old(self._listed_at):
+        if _is_old(self._renewed_at):
             try:
                 async with asyncio.timeout(ANSWER_SECONDS):
                     if not await self._is_founding(kind, id):
-                        await self.listings()
+                        await self._names_at(VENUE)
             except (TimeoutError, Unreachable):
-                self._listed_at = uptime()
+                self._renewed_at = uptime()
 
-    async def _find(
-        self, kind: Kind, name: str | int, among: Callable[[Listings], list[Listed]]
-    ) -> Listed:
-        def search(listings: Listings) -> Listed | None:
-            return next((it for it in among(listings) if is_called(it.id, it.name, name)), None)
+    def _look_up(self, kind: Kind, name: str | int) -> Market | Asset | None:
+        return self._index.get((kind, name.lower() if isinstance(name, str) else name))
 
-        if found := search(self._listings):
+    async def _find(self, kind: Kind, name: str | int) -> Market | Asset:
+        if found := self._look_up(kind, name):
             await self._renew(kind, found.id)
-        if found := search(self._listings) or search(await self.listings()):
+        if not self._look_up(kind, name):
+            await self.listings()
+        if found := self._look_up(kind, name):
             self._require_unchanged(kind, name, found)
             return found
-        known = ", ".join(it.name for it in among(self._listings))
-        message = f"there is no {kind} {name!r}; there are {known}"
+        names = (name for (of, _), name in sorted(self._names[VENUE][1].items()) if of == kind)
+        message = f"there is no {kind} {name!r}; there are {', '.join(names)}"
         raise Refused({"code": f"unknown_{kind}", "message": message})
 
 
@@ -224,6 +243,12 @@ def _assets_in(answer: Json) -> list[Asset]:
 
 def _is_old(asked: float) -> bool:
     return uptime() - asked >= KEPT_SECONDS
+
+
+def _index_of(
+    kind: Kind, listed: Sequence[Market | Asset]
+) -> dict[tuple[Kind, str | int], Market | Asset]:
+    return {(kind, name): it for it in reversed(listed) for name in (it.id, it.name.lower())}
 
 
 def _by_id(

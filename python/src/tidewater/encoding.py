@@ -36,7 +36,15 @@ def _list(item: Encoder) -> Encoder:
 
 
 def _record(**fields: Encoder) -> Encoder:
-    return lambda value: b"".join(encode(value.get(name)) for name, encode in fields.items())
+    pairs = tuple(fields.items())
+
+    def encode_all(value: Json) -> bytes:
+        encoded = b""
+        for name, encode in pairs:
+            encoded += encode(value.get(name))
+        return encoded
+
+    return encode_all
 
 
 def _choice(**variants: Encoder) -> Encoder:
@@ -77,7 +85,7 @@ def _text(text: str) -> bytes:
 def _side(side: str) -> bytes:
     if side not in ("buy", "sell"):
         raise ValueError(f"the side must be 'buy' or 'sell', not {side!r}")
-    return bytes([side == "sell"])
+    return b"\1" if side == "sell" else b"\0"
 
 
 def _operators_only(_: Json) -> bytes:
@@ -205,7 +213,17 @@ _header = _record(deployment=_id, ledger=_u16, signer=_key, request=_id, deadlin
 
 
 def signing_bytes(command: Json) -> bytes:
+    if isinstance(command, EncodedCommand):
+        return command.encoded
     return b"tidewater/command/1\0" + _header(command) + _action(command["action"])
+
+
+class EncodedCommand(Json):
+    """A command that nobody will change, so it is encoded once for its signature and its digest."""
+
+    def __init__(self, command: Json) -> None:
+        super().__init__(command)
+        self.encoded = signing_bytes(command)
 
 
 command_id_bytes = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))

@@ -85,3 +85,7 @@ class OutcomeUnknown(TidewaterError):
 
 class PriceSkipped(UserWarning):
     """One price in a report was left out, and the others were sent."""
+
+
+class FeedBehind(RuntimeWarning):
+    """A feed's items reach their reader several seconds later than they did."""

@@ -5,17 +5,21 @@ import time
 from collections import deque
 from contextlib import suppress
 from enum import Enum, auto
+from functools import partial
 from typing import Any
 
 from pydantic import TypeAdapter
 
 from . import events as typed
 from . import models
+from .calls import VENUE
 from .errors import Refused, Unreachable, reading_answer
+from .lag import Lag
 from .models import BlockInfo, Model
+from .reads import ALL, Reads
 from .sockets import Late, Socket, Sockets
 from .transport import OF_ONE_GATEWAY, Transport, pauses
-from .values import Json
+from .values import Json, unsigned
 
 PASSING_TROUBLE = ("unavailable", "overloaded", "not_leader")
 DEPTH_LEVELS = (1, 5, 10, 20, 50, 100)
@@ -138,12 +142,42 @@ class _Subscription:
         return None
 
 
+def state_query(ledger: int, topic: Json, is_brief: bool) -> Json:
+    """The read that gives what a topic's snapshot has, or of an account that without its lists."""
+    listed = {} if is_brief else {"limit": ALL}
+    match topic:
+        case {"account": owner} if ledger != VENUE:
+            return {"type": "holdings_part", "owner": owner, "liens": listed}
+        case {"type": kind, "account": account}:
+            orders = listed if kind == "account" else {}
+            return {"type": "account_part", "account": account, "orders": orders, "claims": listed}
+        case {"type": "book"}:
+            return topic | {"depth": ALL}
+        case {"type": "trades"}:
+            return topic
+    return {"type": "listings" if topic["type"] == "prices" else "ledger"}
+
+
 class Feed:
     """One topic. It is no generator, because nested ones cannot all be closed when a loop ends."""
 
-    def __init__(self, transport: Transport, sockets: Sockets, ledger: int, topic: Json) -> None:
+    def __init__(
+        self,
+        transport: Transport,
+        sockets: Sockets,
+        reads: Reads,
+        ledger: int,
+        topic: Json,
+        is_brief: bool = False,
+    ) -> None:
         self._transport, self._sockets = transport, sockets
         self._request = {"ledger": ledger, "topic": topic}
+        self._read = partial(reads.whole, ledger, state_query(ledger, topic, is_brief))
+        self._read_through: int | None = None
+        """The stamp of the last long snapshot, which was read ahead of the feed."""
+        self._skipped = 0
+        """How many items such reads have stood for. The others are numbered without them."""
+        self._lag = Lag(topic["type"])
         self._subscription: _Subscription | None = None
         self._url = transport.url
         self._resume: Json | None = None
@@ -161,8 +195,10 @@ class Feed:
                     give_up, waits, tried = None, pauses(), set()
                 if isinstance(item, Progress):
                     continue
-                at = {"block": item.at.number, "stamp": item.at.stamp}
-                self._resume, self._given = {"sequence": item.sequence, **at}, item.at
+                self._given = item.at
+                self._lag.note(item.at.stamp)
+                if self._skipped:
+                    return item.model_copy(update={"sequence": item.sequence - self._skipped})
                 return item
             except Refused as refusal:
                 lacking.add(self._url)
@@ -195,8 +231,35 @@ class Feed:
             socket = await self._sockets.for_feeds(self._url)
             self._subscription = _Subscription(socket, {**self._request, "resume": self._resume})
         message = await self._subscription.next()
+        if message and message.get("type") == "long_snapshot":
+            return await self._read_snapshot(message)
         with reading_answer():
-            return self._item_in(message)
+            item = self._item_in(message)
+        if isinstance(item, Progress):
+            return item
+        self._resume = {"sequence": item.sequence, "block": item.at.number, "stamp": item.at.stamp}
+        return Progress.MOVED if self._skips(item.at.stamp) else item
+
+    async def _read_snapshot(self, notice: Json) -> Snapshot | Progress:
+        """By HTTP, where it is timed by its progress, and holds up no command and no other feed."""
+        with reading_answer():
+            place = {name: unsigned(notice[name]) for name in ("sequence", "block", "stamp")}
+        if self._skips(place["stamp"]):
+            self._resume = place
+            return Progress.MOVED
+
+        def parse(read: Json) -> Snapshot:
+            view = {name: read[name] for name in ("type", "value")}
+            return Snapshot(sequence=place["sequence"], at=read["at"], view=view)
+
+        snapshot = await self._read(parse)
+        self._resume, self._read_through = place, snapshot.at.stamp
+        return snapshot
+
+    def _skips(self, stamp: int) -> bool:
+        is_read = self._read_through is not None and stamp <= self._read_through
+        self._skipped += is_read
+        return is_read
 
     def _item_in(self, message: Json | None) -> Snapshot | Update | Progress:
         last, given = self._resume, self._given

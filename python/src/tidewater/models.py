@@ -148,6 +148,12 @@ class Book(Model):
     asks: list[Level]
 
 
+class Ticker(Model):
+    listed: ListedMarket
+    bid: Level | None
+    ask: Level | None
+
+
 class Trade(Model):
     id: int | None = None
     stamp: int
@@ -547,6 +553,12 @@ class Candle(Recorded):
     volume: Decimal
     notional: Decimal
     trades: int
+
+
+class MarketDay(Candle):
+    """All of a market's trades in the last day."""
+
+    market: int
 
 
 class FundingRate(Recorded):

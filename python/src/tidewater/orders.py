@@ -16,6 +16,7 @@ from .values import (
 )
 
 Kind = Literal["limit", "immediate_or_cancel", "post_only"]
+_KINDS = get_args(Kind)
 
 MARKET_SLIPPAGE = "0.01"
 STOP_SLIPPAGE = "1"
@@ -45,14 +46,15 @@ def place(
     makes a market order a stop that follows the best mark, at that share of it. `slippage` is the
     market's band for a stop or a trail, and otherwise 1%.
     """
-    if kind not in get_args(Kind):
-        raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(get_args(Kind))}")
+    if kind not in _KINDS:
+        raise ValueError(f"there is no kind {kind!r}; choose from {', '.join(_KINDS)}")
     if price is None and kind == "post_only":
         raise ValueError("a post-only order needs a price")
-    marks = {"stop": stop, "take_profit": take_profit}
-    triggers = [{"type": k, "mark": decimal_text(v)} for k, v in marks.items() if v is not None]
-    if len(triggers) > 1:
-        raise ValueError("an order has a stop or a take-profit, not both; place two")
+    trigger = None if stop is None else {"type": "stop", "mark": decimal_text(stop)}
+    if take_profit is not None:
+        if trigger:
+            raise ValueError("an order has a stop or a take-profit, not both; place two")
+        trigger = {"type": "take_profit", "mark": decimal_text(take_profit)}
     if slippage is None:
         slippage = MARKET_SLIPPAGE if stop is None and trail is None else STOP_SLIPPAGE
     order = {
@@ -63,17 +65,17 @@ def place(
         if price is None
         else {"type": kind, "price": decimal_text(price)},
         "reduce_only": reduce_only,
-        "trigger": triggers[0] if triggers else None,
+        "trigger": trigger,
         "client_id": None if client_id is None else client_id_text(client_id),
     }
+    if bracket is None and trail is None and expires_at is None and group is None:
+        return {"type": "place", "order": order}
     options = {
         "bracket": bracket,
         "trail": _optional_text(trail),
         "expires_at": None if expires_at is None else stamp(expires_at),
         "group": group,
     }
-    if all(it is None for it in options.values()):
-        return {"type": "place", "order": order}
     return {"type": "place_with", "order": order, "options": options}
 
 
@@ -160,9 +162,11 @@ def _optional_duration(duration: Duration | None) -> str | None:
 
 
 def _market_id(market: Market | int) -> int:
-    if not isinstance(market, Market | int):
+    if isinstance(market, int):
+        return market
+    if not isinstance(market, Market):
         raise TypeError(f"{market!r} is not a market or its id; pass client.market({market!r})")
-    return market.id if isinstance(market, Market) else market
+    return market.id
 
 
 def reference(order: int | None, client_id: ClientId | None) -> Json:

@@ -29,7 +29,9 @@ _ROUTES = {
     "trades": "/v1/markets/{market}/trades",
     "versions": "/v1/ledgers/{ledger}/versions",
 }
-"""Where a trusted gateway answers each query, with no signature."""
+"""Where a trusted gateway answers these queries, with no signature. Any other goes to `/query`."""
+ALL = 2**32 - 1
+"""As a limit or a depth, it leaves nothing out."""
 _BAD_REQUEST = ("malformed", "past_limit")
 """Refusals that say nothing of a ledger's state, and so need no signature."""
 
@@ -46,6 +48,8 @@ class Reads:
         """`parse` takes the `value` together with the block that it was read `at`."""
         if not self._trust.trusts_gateway:
             return await self.signed(ledger, query, parse)
+        if query["type"] not in _ROUTES:
+            return await self._transport.json(f"/v1/ledgers/{ledger}/query", "value", parse, query)
         path = _ROUTES[query["type"]].format(ledger=ledger, **query)
         path += "".join(f"?{it}={query[it]}" for it in ("after", "owner") if query.get(it))
         return await self._transport.json(path, "value", parse, query.get("action"))

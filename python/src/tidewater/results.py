@@ -6,6 +6,8 @@ An unreadable one settles nothing. The command may have run, so its caller must 
 from decimal import Decimal
 from typing import Any, NamedTuple
 
+from pydantic import TypeAdapter
+
 from .errors import Refused, Unreachable
 from .gate import Attested, Redeemed
 from .models import Lien, Payout, Result, seizures_in
@@ -20,6 +22,15 @@ SIGNED_RESULT = {"tidewater-signed": "true"}
 
 Answer = Json | Refused
 """What was done, or the refusal."""
+
+
+_RESULTS = TypeAdapter(list[Result])
+
+
+class _Traded(Json):
+    """What a trade did, with the results as they were read when it was checked."""
+
+    results: list[Result]
 
 
 class Said(NamedTuple):
@@ -39,28 +50,37 @@ def said_in(gateway: str, command: Json, body: Any) -> Said:
 def answer_in(command: Json, receipt: Any) -> Answer:
     match receipt:
         case {"done": done}:
-            _require_readable(command, done)
-            return dict(done)
+            return _readable(command, done)
         case {"error": {"code": str()} as error}:
             return Refused(error, error.get("retryable") is True)
     raise Unreachable(f"its answer is not a receipt: {receipt!r:.200}")
 
 
-def _require_readable(command: Json, done: Json) -> None:
+def results_in(done: Json) -> list[Result]:
+    """What each instruction of a trade did."""
+    return done.results if isinstance(done, _Traded) else _RESULTS.validate_python(done["results"])
+
+
+def _readable(command: Json, done: Json) -> Json:
     try:
-        _read(command, done)
+        return _read(command, done)
     except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
         raise Unreachable(f"its answer does not fit the command: {done!r:.200}") from error
 
 
-def _read(command: Json, done: Json) -> None:
+def _read(command: Json, done: Json) -> Json:
     if not isinstance(done, dict):
         raise TypeError("it is not an object")
     action = command["action"]
     match inner_type(action):
         case "trade":
-            for _, result in zip(action["instructions"], done["results"], strict=True):
-                _read_result(result)
+            traded = _Traded(done)
+            traded.results = results_in(done)
+            for _, given, result in zip(
+                action["instructions"], done["results"], traded.results, strict=True
+            ):
+                _check_result(given, result)
+            return traded
         case "lock" | "top_up" | "extend":
             Lien.model_validate(done["lien"])
         case "timed_report":
@@ -77,12 +97,12 @@ def _read(command: Json, done: Json) -> None:
         case "release" | "release_with_limits" if command["ledger"] == 0:
             Decimal(done["amount"])
             seizures_in(done)
+    return dict(done)
 
 
-def _read_result(given: Json) -> None:
-    result = Result.model_validate(given)
-    sizes = [millionths(given.get(part, 0)) for part in ("filled", "open")]
-    if (result.type == "refused") != (result.refusal is not None) or min(sizes) < 0:
+def _check_result(given: Json, result: Result) -> None:
+    filled, left = millionths(given.get("filled", "0")), millionths(given.get("open", "0"))
+    if (result.type == "refused") != (result.refusal is not None) or filled < 0 or left < 0:
         raise ValueError("it contradicts itself")
-    if max(*sizes, abs(millionths(given.get("notional", 0)))) >= 2**127:
+    if max(filled, left, abs(millionths(given.get("notional", "0")))) >= 2**127:
         raise ValueError("no ledger has such a number")

@@ -15,8 +15,8 @@ from .loops import PerLoop
 from .transport import ATTEMPT_SECONDS, NO_ANSWER, Transport, parse_object
 from .values import Json
 
-PROTOCOL = "tidewater.commands"
-"""A gateway accepts this subprotocol if its socket takes commands."""
+PROTOCOLS = ("tidewater.commands", "tidewater.short-snapshots")
+"""A gateway accepts one of these if its socket takes commands, and the second if it knows that."""
 MESSAGE_BYTES_MAX = 64 << 10
 """The largest message that a gateway takes."""
 REOPEN_SECONDS = 1.0
@@ -56,7 +56,7 @@ class Socket:
     """It is always being read, so that no slow listener holds up another."""
 
     def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        self.takes_commands = socket.protocol == PROTOCOL
+        self.takes_commands = socket.protocol in PROTOCOLS
         self.is_open = True
         self._socket = socket
         self._ids = itertools.count(1)
@@ -200,7 +200,7 @@ class _Dialer:
         try:
             socket = await self._transport.session.ws_connect(
                 self._url + "/v1/feeds",
-                protocols=[PROTOCOL],
+                protocols=PROTOCOLS,
                 heartbeat=ATTEMPT_SECONDS,
                 max_msg_size=0,
             )

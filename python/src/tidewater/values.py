@@ -38,18 +38,32 @@ _DECIMAL = re.compile(r"(-?[0-9]+)(?:\.([0-9]{1,6})0*)?")
 
 
 def millionths(number: Number) -> int:
-    if isinstance(number, bool) or not isinstance(number, Decimal | int | str):
-        raise TypeError(f"{number!r} is not exact; pass a Decimal, an int or a str")
-    parts = _DECIMAL.fullmatch(format(number, "f") if isinstance(number, Decimal) else str(number))
-    if parts is None:
-        raise ValueError(f"{number!r} is not a plain number with at most six decimals")
+    if type(number) is str and number.isdigit() and number.isascii():
+        return int(number) * 10**6
+    parts = _parts(number)
     return int(parts[1] + (parts[2] or "").ljust(6, "0"))
 
 
 def decimal_text(number: Number) -> str:
-    value = millionths(number)
-    whole, fraction = divmod(abs(value), 10**6)
-    return f"{'-' * (value < 0)}{whole}.{fraction:06}".rstrip("0").rstrip(".")
+    if type(number) is int:
+        return str(number)
+    whole, fraction = _parts(number).groups("")
+    if fraction := fraction.rstrip("0"):
+        return f"{'-' * whole.startswith('-')}{abs(int(whole))}.{fraction}"
+    return str(int(whole))
+
+
+def _parts(number: Number) -> re.Match[str]:
+    """Its whole part, and its decimals if it has any."""
+    if isinstance(number, Decimal):
+        text = format(number, "f")
+    elif isinstance(number, (str, int)) and not isinstance(number, bool):
+        text = str(number)
+    else:
+        raise TypeError(f"{number!r} is not exact; pass a Decimal, an int or a str")
+    if (parts := _DECIMAL.fullmatch(text)) is None:
+        raise ValueError(f"{number!r} is not a plain number with at most six decimals")
+    return parts
 
 
 def microseconds(duration: Duration) -> int:

@@ -13,7 +13,7 @@ from .calls import VENUE
 from .errors import FalseAnswer, Refused, Unreachable, reading_answer
 from .liens import Sides, totals
 from .models import Collateral
-from .reads import Reads
+from .reads import ALL, Reads
 from .transport import NO_ANSWER, pauses
 from .treasury import LEDGER_WAIT_SECONDS
 from .trust import Trust
@@ -54,13 +54,15 @@ class Whereabouts:
         self._added: list[str] | None = None
         """The names of the ledgers that the venue has added, when it last said."""
 
-    async def at(self, url: str, owner: str, only: Sequence[int] | None = None) -> Collateral:
-        """Through one gateway. With `only`, the other collateral ledgers are left out."""
+    async def at(
+        self, url: str, owner: str, only: Sequence[int] | None = None, liens: Json | None = None
+    ) -> Collateral:
+        """Through one gateway. It may leave out all but `only` some ledgers, and some `liens`."""
         deployment = await self._trust.deployment()
         in_file = [it["name"] for it in deployment.ledger]
         while True:
             names = in_file + (self._added or [])[len(in_file) - deployment.founders :]
-            survey = _Survey(self._reads, url, owner, names)
+            survey = _Survey(self._reads, url, owner, names, {"limit": ALL} | (liens or {}))
             with reading_answer():
                 collateral, added = await survey.run(only)
             self._added = self._added if added is None else added
@@ -74,6 +76,7 @@ class _Survey:
     url: str
     owner: str
     names: list[str]
+    liens: Json
 
     async def run(self, only: Sequence[int] | None) -> tuple[Collateral, list[str] | None]:
         ids = range(1, len(self.names))
@@ -109,7 +112,7 @@ class _Survey:
             asyncio.create_task(self._read(*it))
             for it in (
                 (id, _LEDGER),
-                (id, {"type": "holdings", "owner": self.owner}),
+                (id, {"type": "holdings_part", "owner": self.owner, "liens": self.liens}),
                 (id, queued | {"peer": VENUE}),
                 (VENUE, queued | {"peer": id}),
             )
@@ -129,7 +132,7 @@ class _Survey:
         """Its links and the account. If it has just been silent, it is not waited for again."""
         if earlier and not any(it.at for it in earlier):
             return earlier[0], earlier[0]
-        query = {"type": "account", "account": self.owner}
+        query = {"type": "account_part", "account": self.owner, "claims": self.liens}
         links, account = await asyncio.gather(self._read(VENUE, _LEDGER), self._read(VENUE, query))
         # Without the links, an added ledger would be left out unnoticed.
         if not links.at:

@@ -68,3 +68,13 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
         Ok(Self(extract::Query::try_from_uri(&parts.uri).map_err(Problem::malformed)?.0))
     }
 }
+
+/// Reads a parameter that has at most `most` items, with commas between them.
+pub fn listed<T: std::str::FromStr<Err: std::fmt::Display>, All: FromIterator<T>>(
+    what: &str,
+    text: &str,
+    most: usize,
+) -> Result<All, Problem> {
+    wire::Refusal::unless_within(what, text.split(',').count(), most)?;
+    text.split(',').map(str::parse).collect::<Result<_, _>>().map_err(Problem::malformed)
+}

@@ -32,6 +32,10 @@ const PING_EVERY: Duration = Duration::from_secs(20);
 const BURST_MAX: usize = 256;
 /// A client that offers this subprotocol learns from the handshake whether the socket takes commands.
 const PROTOCOL: &str = "tidewater.commands";
+/// The same, for a client that reads a long snapshot by HTTP, where it holds up no command and no other feed.
+const SHORT_PROTOCOL: &str = "tidewater.short-snapshots";
+/// A snapshot is long if its encoding is. As JSON this takes under half a second at 5 Mbit/s.
+const SHORT_SNAPSHOT_BYTES_MAX: usize = 64 << 10;
 
 /// What a client sends. It chooses the `id` of each subscription and of each command.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -101,6 +105,13 @@ pub enum FeedMessage {
         at: BlockInfo,
         events: Vec<Event>,
     },
+    /// Stands for a long snapshot, under the subprotocol `tidewater.short-snapshots`. Read the state, and
+    /// skip the updates up to the block of that read.
+    LongSnapshot {
+        id: u64,
+        #[serde(flatten)]
+        place: Resume,
+    },
     Error {
         id: Option<u64>,
         error: Refusal,
@@ -131,6 +142,7 @@ struct Socket {
     socket: WebSocket,
     subscriptions: Subscriptions<Item>,
     marks_owed: usize,
+    snapshots_are_short: bool,
     permit: Permit,
 }
 
@@ -148,16 +160,19 @@ async fn feeds(
     request: Request,
 ) -> Result<HttpResponse, Problem> {
     let offers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter();
-    let mut offers = offers.flat_map(|it| it.to_str().unwrap_or_default().split(','));
-    let is_offered = offers.any(|it| it.trim() == PROTOCOL);
+    let offers = Vec::from_iter(offers.flat_map(|it| it.to_str().unwrap_or_default().split(',')));
+    let is_offered = |protocol: &&str| offers.iter().any(|it| it.trim() == *protocol);
+    let protocol = [SHORT_PROTOCOL, PROTOCOL].into_iter().find(is_offered);
     let (mut response, opening) = websocket::accept(request)?;
-    if is_offered {
-        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(PROTOCOL));
+    if let Some(protocol) = protocol {
+        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(protocol));
     }
     tokio::spawn(permit.clone().serve(async move {
         let Ok(socket) = opening.await else { return };
         let subscriptions = Subscriptions::new(&permit);
-        let mut socket = Socket { gateway, socket, subscriptions, marks_owed: 0, permit };
+        let snapshots_are_short = protocol == Some(SHORT_PROTOCOL);
+        let mut socket =
+            Socket { gateway, socket, subscriptions, marks_owed: 0, snapshots_are_short, permit };
         if let Err(error) = socket.run().await {
             tracing::debug!(%error, "a WebSocket ended");
         }
@@ -235,6 +250,14 @@ impl Socket {
     async fn publish(&mut self, (id, item): (u64, Result<Item, Refusal>)) -> Result<(), Error> {
         let admitted = match item {
             Ok(Item::Marks) => return self.publish_marks().await,
+            Ok(Item::Step((sequence, step)))
+                if self.snapshots_are_short
+                    && step.is_snapshot()
+                    && step.bytes() > SHORT_SNAPSHOT_BYTES_MAX =>
+            {
+                let notice = FeedMessage::LongSnapshot { id, place: step.place(sequence) };
+                return self.socket.feed(Message::text(json(&notice))).await;
+            }
             Ok(Item::Step((sequence, step))) => {
                 self.permit.room_for(step.text(render).len()).map(|room| (room, sequence, step))
             }

@@ -1,6 +1,7 @@
 //! The routes that read the history a page at a time, and its receipts.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use axum::Json;
 use axum::extract::State;
@@ -14,7 +15,7 @@ use wire::stream::Consistency::Linearizable;
 use wire::*;
 
 use crate::archive::{Archive, Reach, VENUE_WAIT};
-use crate::extract::{Params, Path};
+use crate::extract::{Params, Path, listed};
 use crate::market_path::{InMarket, MarketQuery};
 use crate::problem::{Answer, Fault, Problem, unexpected_view};
 
@@ -24,6 +25,28 @@ struct OfKind {
     /// Only entries of this kind.
     #[param(inline)]
     kind: Option<Kind>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Oldest {
+    /// End the period with the millisecond of this many of its oldest entries, to read a list forwards.
+    #[param(value_type = Option<u32>, minimum = 1)]
+    oldest: Option<NonZeroU32>,
+}
+
+impl Oldest {
+    /// A page of an account's entries.
+    pub fn of(
+        self,
+        account: Key,
+        filter: Filter,
+    ) -> impl FnOnce(&History, Paging) -> Result<Page<Entry>, history::Error> {
+        move |history, paging| {
+            let oldest = self.oldest.map(|count| history.oldest(account, filter, count.get()));
+            history.account(account, oldest.transpose()?.unwrap_or(filter), paging)
+        }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -65,7 +88,7 @@ impl Archive {
 
 /// A trader's fills, funding, seizures, payouts and liens, newest first
 #[utoipa::path(get, path = "/v1/accounts/{account}/history",
-    params(("account" = Key, Path), OfKind, InMarket, Period, Paging),
+    params(("account" = Key, Path), OfKind, InMarket, Period, Oldest, Paging),
     responses((status = OK, body = Page<Entry>)))]
 async fn account_history(
     State(archive): State<Archive>,
@@ -73,10 +96,11 @@ async fn account_history(
     Params(OfKind { kind }): Params<OfKind>,
     MarketQuery(market): MarketQuery,
     Params(period): Params<Period>,
+    Params(oldest): Params<Oldest>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Entry>> {
     let filter = Filter { kind, market, period: period.check()? };
-    archive.page(paging, move |history, paging| history.account(account, filter, paging)).await
+    archive.page(paging, oldest.of(account, filter)).await
 }
 
 /// Every account's breaches and forced fills, newest first
@@ -107,9 +131,7 @@ async fn receipts_of(
     Params(OfLiens { liens }): Params<OfLiens>,
     Params(paging): Params<Paging>,
 ) -> Answer<Page<Proven>> {
-    Refusal::unless_within("liens", liens.split(',').count(), LIENS_MAX)?;
-    let liens: Result<BTreeSet<LienId>, _> = liens.split(',').map(str::parse).collect();
-    let liens = liens.map_err(Problem::malformed)?;
+    let liens: BTreeSet<LienId> = listed("liens", &liens, LIENS_MAX)?;
     archive.page(paging, move |history, paging| history.receipts_of(&liens, paging)).await
 }
 

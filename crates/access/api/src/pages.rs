@@ -69,15 +69,28 @@ pub fn page<'a, T: Clone + 'a, Id: Copy + Ord>(
     Ok((items.into_iter().cloned().collect(), next))
 }
 
+/// A page's orders and one more, which shows whether another page follows.
+pub fn orders_on(paging: Paging) -> Result<OrderFilter, Refusal> {
+    let (limit, before) = (paging.check()?.size() + 1, paging.before.map(OrderId));
+    Ok(OrderFilter { limit, before, ..OrderFilter::NONE })
+}
+
+/// The same for liens.
+fn liens_on(before: Option<LienId>, limit: Option<u32>) -> Result<LienFilter, Refusal> {
+    Ok(LienFilter { limit: Paging { before: None, limit }.check()?.size() + 1, before, only: None })
+}
+
 /// An account's open orders, newest first
 #[utoipa::path(get, path = "/v1/accounts/{account}/orders",
     params(("account" = Key, Path), Paging, Freshness), responses((status = OK, body = Read<OrderPage>)))]
 async fn orders(
     reader: Reader,
     Path(account): Path<Key>,
-    Params(Paging { before, limit }): Params<Paging>,
+    Params(paging @ Paging { before, limit }): Params<Paging>,
 ) -> Answer<Read<OrderPage>> {
-    let At { at, ref value } = *reader.read(LedgerId::VENUE, Query::Account { account }).await?;
+    let query =
+        Query::AccountPart { account, orders: orders_on(paging)?, claims: LienFilter::NONE };
+    let At { at, ref value } = *reader.read(LedgerId::VENUE, query).await?;
     let View::Account(account) = value else { return Err(unexpected_view().into()) };
     let (items, next) = page(&account.orders, |order| order.id.0, before, limit)?;
     Ok(Json(Read { at, value: OrderPage { items, next } }))
@@ -91,7 +104,9 @@ async fn claims(
     Path(account): Path<Key>,
     Params(LienPaging { before, limit }): Params<LienPaging>,
 ) -> Answer<Read<ClaimPage>> {
-    let At { at, ref value } = *reader.read(LedgerId::VENUE, Query::Account { account }).await?;
+    let query =
+        Query::AccountPart { account, orders: OrderFilter::NONE, claims: liens_on(before, limit)? };
+    let At { at, ref value } = *reader.read(LedgerId::VENUE, query).await?;
     let View::Account(account) = value else { return Err(unexpected_view().into()) };
     let (items, next) = page(&account.claims, |claim| claim.lien, before, limit)?;
     Ok(Json(Read { at, value: ClaimPage { items, next } }))
@@ -107,7 +122,8 @@ async fn liens(
     Path((_, owner)): Path<(String, Key)>,
     Params(LienPaging { before, limit }): Params<LienPaging>,
 ) -> Answer<Read<LienPage>> {
-    let At { at, ref value } = *reader.read(ledger, Query::Holdings { owner }).await?;
+    let query = Query::HoldingsPart { owner, liens: liens_on(before, limit)? };
+    let At { at, ref value } = *reader.read(ledger, query).await?;
     let View::Holdings(holdings) = value else { return Err(unexpected_view().into()) };
     let (items, next) = page(&holdings.liens, |lien| lien.id, before, limit)?;
     Ok(Json(Read { at, value: LienPage { items, next } }))

@@ -29,6 +29,7 @@ const LIEN_JSON_BYTES: usize = 512;
 
 pub fn routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
+        .routes(routes!(query))
         .routes(routes!(listings).layer(Extension(Arc::<Issuers>::default())))
         .routes(routes!(book))
         .routes(routes!(trades))
@@ -58,7 +59,7 @@ pub struct Read<T> {
 }
 
 /// A [`Read`] of whichever view the ledger gave.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 struct ReadView<'a> {
     at: BlockInfo,
     #[serde(flatten)]
@@ -150,6 +151,23 @@ impl Reader {
     async fn ask_venue(self, query: Query) -> Rendered {
         self.ask(LedgerId::VENUE, query).await
     }
+}
+
+/// Any query, with no signature
+///
+/// This also gives a part of a large account, and many markets' tickers at once.
+#[utoipa::path(post, path = "/v1/ledgers/{ledger}/query",
+    params(("ledger" = String, Path, description = "Its id or its name"), Freshness), request_body = Query,
+    responses((status = OK, body = ReadView)))]
+async fn query(
+    reader: Reader,
+    LedgerPath(ledger): LedgerPath,
+    Body(query, _): Body<Query>,
+) -> Rendered {
+    if let Query::Preview { action, .. } | Query::PreviewPart { action, .. } = &query {
+        action.check_size()?;
+    }
+    reader.ask(ledger, query).await
 }
 
 /// Markets and assets, with their prices

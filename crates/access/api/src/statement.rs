@@ -220,7 +220,8 @@ async fn body(archive: Archive, statement: Statement, ending: Ending) -> Result<
 
 async fn closing(archive: &Archive, account: Key) -> Result<Closing, Refusal> {
     let ask = |query| archive.gateway.venue().query(query, Linearizable);
-    match try_join(ask(Query::Account { account }), ask(Query::Listings)).await? {
+    let part = Query::AccountPart { account, orders: OrderFilter::NONE, claims: LienFilter::NONE };
+    match try_join(ask(part), ask(Query::Listings)).await? {
         (At { at, value: View::Account(account) }, At { value: View::Listings(listings), .. }) => {
             let Account { margin, positions, .. } = *account;
             Ok(Closing { at, margin, positions, names: listings.into() })

@@ -35,6 +35,9 @@ const UNSENT_BYTES_MAX: usize = 256 << 10;
 const BUSY_CALLS: usize = 32;
 /// Tokio rounds this up to its next tick, so a busy connection writes once a millisecond.
 const GATHER_TIME: Duration = Duration::from_micros(250);
+/// Each time that this much more of one answer has arrived, the server has shown life. A read that waits
+/// 3 s therefore needs 90 kbit/s.
+const LONG_ANSWER_PART_BYTES: usize = 32 << 10;
 /// The id of the greeting and of pings, whose answers nobody waits for.
 pub(crate) const OWN_CALL: u64 = 0;
 
@@ -53,6 +56,8 @@ pub(crate) struct Activity {
     pub subscriptions: usize,
     /// Answers so far that a replica cut off from its peers could not have kept giving.
     pub progress: u64,
+    /// How many parts of long answers have arrived so far.
+    pub long_answer_parts: u64,
     /// How many of the subscriptions are feeds.
     pub feeds: usize,
     pub mark: Mark,
@@ -117,6 +122,9 @@ pub(crate) struct Driver {
     subscribers: Map<u64, Subscriber>,
     last_signed: LastAnswer,
     progress: u64,
+    long_answer_parts: u64,
+    /// How much of the next frame had arrived when its last part was counted.
+    counted_bytes: usize,
     feeds: usize,
     mark: Mark,
     newest: Stamp,
@@ -146,6 +154,8 @@ impl Driver {
             mark,
             last_signed: LastAnswer::default(),
             newest: Stamp(0),
+            long_answer_parts: 0,
+            counted_bytes: 0,
             idle_periods: 0,
             probe: None,
         };
@@ -183,8 +193,11 @@ impl Driver {
                     }
                 }
                 () = &mut gathered, if is_gathering => is_gathering = false,
-                frame = next_frame(&mut self.reader, &self.shared.is_drained) => {
-                    self.receive_ready(frame?.ok_or(io::ErrorKind::UnexpectedEof)?).await?;
+                frame = next_frame(&mut self.reader, self.counted_bytes, &self.shared.is_drained) => {
+                    match frame? {
+                        Some(frame) => self.receive_ready(frame).await?,
+                        None => self.count_part(),
+                    }
                     (silent_periods, self.probe) = (0, None);
                 }
                 () = async { sleep_until(probe.expect("it is guarded").0).await }, if probe.is_some() => {
@@ -204,12 +217,19 @@ impl Driver {
                 calls: self.calls.len(),
                 subscriptions: self.subscribers.len(),
                 progress: self.progress,
+                long_answer_parts: self.long_answer_parts,
                 feeds: self.feeds,
                 mark: self.mark,
                 newest: self.newest,
                 is_pinged: silent_periods > 1,
             };
         }
+    }
+
+    fn count_part(&mut self) {
+        self.counted_bytes = self.reader.buffered_bytes();
+        self.long_answer_parts += 1;
+        self.progress += 1;
     }
 
     async fn end_probe(&mut self) -> io::Result<()> {
@@ -282,6 +302,7 @@ impl Driver {
 
     async fn receive_ready(&mut self, first: Bytes) -> io::Result<()> {
         let mut next = Some(first);
+        self.counted_bytes = 0;
         while let Some(frame) = next {
             let Answer { id, mut response } = decode(&frame).map_err(io::Error::other)?;
             if let Response::SignedReceipt(abridged) = response {
@@ -342,12 +363,19 @@ impl Driver {
     }
 }
 
-/// Reads a frame, and notes meanwhile whether it is the network that the reader waits for.
+/// Reads a frame, or else gives `None` once another part of it has come. It notes meanwhile whether it is
+/// the network that the reader waits for.
 async fn next_frame(
     reader: &mut FrameReader,
+    counted_bytes: usize,
     is_drained: &AtomicBool,
 ) -> io::Result<Option<Bytes>> {
-    let mut next = pin!(reader.next());
+    let mut next = pin!(async {
+        match reader.unfinished_at(counted_bytes + LONG_ANSWER_PART_BYTES).await? {
+            Some(_) => Ok(None),
+            None => Ok(Some(reader.next().await?.ok_or(io::ErrorKind::UnexpectedEof)?)),
+        }
+    });
     poll_fn(|context| {
         let frame = next.as_mut().poll(context);
         is_drained.store(frame.is_pending() && has_budget_remaining(), Relaxed);

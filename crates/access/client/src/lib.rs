@@ -92,7 +92,8 @@ pub use totals::AssetTotals;
 pub use trader::{Placed, Released, Trader};
 pub use versions::VersionSurvey;
 pub use whereabouts::{
-    InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_on,
+    InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_of,
+    whereabouts_on,
 };
 
 /// A hash map whose order is the same in every run, as the simulator needs. No server picks its keys.

@@ -96,6 +96,8 @@ impl Ledger {
         overtime(ledger: LedgerId): Overtime -> Overtime(Overtime);
         /// Collateral ledger: one owner's balances and live liens.
         holdings(owner: Key): Holdings -> Holdings(Holdings);
+        /// Collateral ledger: the same with only some of the liens.
+        holdings_part(owner: Key, liens: LienFilter): HoldingsPart -> Holdings(Holdings);
         /// Collateral ledger: where each asset's supply is.
         supply(): Supply -> Supply(Vec<Supply>);
         /// Collateral ledger, from version 6: its gate, if it has one.
@@ -108,12 +110,16 @@ impl Ledger {
         claims(from: u64): Claims -> Claims(ClaimScan);
         /// Venue: one account, whole.
         account(account: Key): Account -> Account(Box<Account>);
+        /// Venue: an account with only some of its orders and claims.
+        account_part(account: Key, orders: OrderFilter, claims: LienFilter): AccountPart -> Account(Box<Account>);
         /// Venue: only the account's margin.
         margin(account: Key): Margin -> Margin(Margin);
         /// Venue, from version 3: how much more of `asset` its supply cap would admit from `account`.
         room(account: Key, asset: AssetId): Room -> Room(Amount);
         /// Venue: the best `depth` prices on each side.
         book(market: MarketId, depth: u32): Book -> Book(Book);
+        /// Venue: these markets, or else all, with their best prices. Release 0.4.0 refuses it as malformed.
+        tickers(markets: Option<Vec<MarketId>>): Tickers -> Tickers(Vec<Ticker>);
         /// Venue: the latest trades, newest last.
         trades(market: MarketId): Trades -> Trades(Vec<Trade>);
         /// Venue: markets and assets, with their prices.
@@ -122,5 +128,7 @@ impl Ledger {
         risk(): Risk -> Risk(Box<Risk>);
         /// Venue: what `action` would do to the account, without doing it.
         preview(account: Key, action: Action): Preview -> Preview(Box<Preview>);
+        /// Venue: the same, without the account's orders and claims.
+        preview_part(account: Key, action: Action): PreviewPart -> Preview(Box<Preview>);
     }
 }

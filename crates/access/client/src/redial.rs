@@ -130,6 +130,11 @@ impl Redialer {
         }
     }
 
+    /// The connection, if one is open.
+    pub fn current(&self) -> Option<Connection> {
+        self.state.current()
+    }
+
     /// Whether `refusal` is about the server rather than the request. If so, looks for a better one.
     pub fn reroute(&self, connection: &Connection, refusal: &Refusal) -> bool {
         match (refusal, self.access()) {

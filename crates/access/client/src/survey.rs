@@ -188,14 +188,14 @@ pub async fn survey(client: &Client, within: Duration) -> Survey {
     Survey { deployment: client.deployment().id, healthy, ledgers, links }
 }
 
-/// Waits at most `within` for `ledger`'s answer to `query`.
+/// Waits for `ledger`'s answer to `query`, unless nothing of it comes `within` that time.
 pub(crate) async fn read<T>(
     ledger: &Ledger,
     within: Duration,
     query: impl Future<Output = Result<At<T>>>,
 ) -> (Reading, Option<T>) {
     let name = ledger.name().to_owned();
-    let (at, value, error) = match tokio::time::timeout(within, query).await {
+    let (at, value, error) = match ledger.within(within, query).await {
         Ok(Ok(At { at, value })) => (Some(at), Some(value), None),
         Ok(Err(error)) => (None, None, Some(error.to_string())),
         Err(_) => (None, None, Some(format!("{name} did not answer within {within:?}"))),

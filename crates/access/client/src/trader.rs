@@ -273,21 +273,45 @@ impl Trader {
         Ok(*self.client.venue().account(self.key()).await?.value)
     }
 
+    /// The account with only some of its orders and claims.
+    pub async fn account_part(&self, orders: OrderFilter, claims: LienFilter) -> Result<Account> {
+        Ok(*self.client.venue().account_part(self.key(), orders, claims).await?.value)
+    }
+
     /// Balances and live liens on one collateral ledger.
     pub async fn holdings(&self, ledger: LedgerId) -> Result<Holdings> {
         Ok(self.client.ledger(ledger)?.holdings(self.key()).await?.value)
     }
 
+    /// The same with only some of the liens.
+    pub async fn holdings_part(&self, ledger: LedgerId, liens: LienFilter) -> Result<Holdings> {
+        Ok(self.client.ledger(ledger)?.holdings_part(self.key(), liens).await?.value)
+    }
+
+    /// One live lien, as its own ledger has it.
+    pub async fn lien(&self, id: LienId) -> Result<Option<Lien>> {
+        Ok(self.holdings_part(id.ledger, LienFilter::only(id)).await?.liens.pop())
+    }
+
     /// How much of `asset` is free to lock or send.
     pub async fn free(&self, asset: AssetId) -> Result<Amount> {
-        let holdings = self.holdings(self.client.home_of(asset).await?.id()).await?;
+        let home = self.client.home_of(asset).await?.id();
+        let holdings = self.holdings_part(home, LienFilter::NONE).await?;
         Ok(holdings.balances.iter().filter(|it| it.asset == asset).map(|it| it.free).sum())
     }
 
     /// What `action` would do to the account, without doing it.
     pub async fn preview(&self, action: Action) -> Result<Preview> {
-        let signer = if self.child().is_some() { self.key.public() } else { self.key() };
-        Ok(*self.client.venue().preview(signer, self.addressed(action)).await?.value)
+        Ok(*self.client.venue().preview(self.previewer(), self.addressed(action)).await?.value)
+    }
+
+    /// The same, without the account's orders and claims.
+    pub async fn preview_part(&self, action: Action) -> Result<Preview> {
+        Ok(*self.client.venue().preview_part(self.previewer(), self.addressed(action)).await?.value)
+    }
+
+    fn previewer(&self) -> Key {
+        if self.child().is_some() { self.key.public() } else { self.key() }
     }
 
     pub fn follow(&self) -> AccountFollower {

@@ -75,7 +75,7 @@ pub struct InFlight {
     pub extension: bool,
 }
 
-/// Reads the collateral ledgers and then the venue, and waits at most `within` each time. A retired
+/// Reads the collateral ledgers and then the venue, and gives up on one that is silent for `within`. A retired
 /// ledger that seems to be switched off is [left out](Reading::is_left_out), which does not show that
 /// it holds nothing. Any other that is not in the deployment file has an `error`, and only the venue's
 /// side of its liens.
@@ -91,6 +91,27 @@ pub async fn whereabouts_on(
     account: Key,
     within: Duration,
 ) -> Whereabouts {
+    whereabouts_of_liens(client, homes, account, LienFilter::ALL, within).await
+}
+
+/// [`whereabouts_on`] its own ledger, with only one lien, which is all that its totals count.
+pub async fn whereabouts_of(
+    client: &Client,
+    account: Key,
+    lien: LienId,
+    within: Duration,
+) -> Whereabouts {
+    let homes = Vec::from_iter(client.ledger(lien.ledger).cloned());
+    whereabouts_of_liens(client, &homes, account, LienFilter::only(lien), within).await
+}
+
+async fn whereabouts_of_liens(
+    client: &Client,
+    homes: &[Ledger],
+    account: Key,
+    liens: LienFilter,
+    within: Duration,
+) -> Whereabouts {
     let venue = client.venue();
     let ask = async |home: &Ledger| {
         let early = async {
@@ -102,7 +123,7 @@ pub async fn whereabouts_on(
         };
         let answer = tokio::select! {
             biased;
-            answer = ask_home(venue, home, account, within) => answer,
+            answer = ask_home(venue, home, account, liens, within) => answer,
             gone = early => return gone,
         };
         if !home.uses_gateway() || answer.reading.at.is_some() || answer.venue.at.is_none() {
@@ -117,7 +138,8 @@ pub async fn whereabouts_on(
     let ((listing, overview), (reading, at_venue)) = match silence.filter(|it| it.at.is_none()) {
         Some(silence) => ((silence.clone(), None), (silence.clone(), None)),
         None => {
-            let read_account = || read(venue, within, venue.account(account));
+            let claims = || venue.account_part(account, OrderFilter::NONE, liens);
+            let read_account = || read(venue, within, claims());
             let (links, claims) = join(read(venue, within, venue.overview()), read_account()).await;
             // A lock that the link has applied and an older claim lacks would look like a release.
             let is_older =
@@ -211,11 +233,17 @@ impl Home {
     }
 }
 
-async fn ask_home(venue: &Ledger, home: &Ledger, account: Key, within: Duration) -> Home {
+async fn ask_home(
+    venue: &Ledger,
+    home: &Ledger,
+    account: Key,
+    liens: LienFilter,
+    within: Duration,
+) -> Home {
     let ((of_links, overview), (reading, holdings), (of_locks, locks), (at_venue, payouts)) =
         join4(
             read(home, within, home.overview()),
-            read(home, within, home.holdings(account)),
+            read(home, within, home.holdings_part(account, liens)),
             read(home, within, home.unacknowledged(LedgerId::VENUE, account)),
             read(venue, within, venue.unacknowledged(home.id(), account)),
         )

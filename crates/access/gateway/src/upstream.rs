@@ -360,10 +360,12 @@ fn misfit() -> Refusal {
 
 /// Whether callers who wait together share one answer.
 pub(crate) fn is_shared(query: &Query) -> bool {
-    is_long_list(query) || matches!(query, Query::Listings | Query::Supply | Query::Margin { .. })
+    use Query::{Listings, Margin, Supply, Tickers};
+    is_long_list(query) || matches!(query, Listings | Supply | Margin { .. } | Tickers { .. })
 }
 
 pub(crate) fn is_long_list(query: &Query) -> bool {
     use Query::{Account, Book, Claims, Holdings, Liens};
     matches!(query, Account { .. } | Holdings { .. } | Book { .. } | Claims { .. } | Liens { .. })
+        || matches!(query, Query::AccountPart { .. } | Query::HoldingsPart { .. })
 }

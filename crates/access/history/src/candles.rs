@@ -15,9 +15,9 @@ pub(crate) const CANDLES: Chain = Chain { table: "candles", key_column: "place" 
 /// Each mark counts as a trade with no size.
 pub(crate) const MARK_CANDLES: Chain = Chain { table: "mark_candles", key_column: "place" };
 
-const MINUTE: Span = Span::seconds(60);
-const HOUR: Span = Span::hours(1);
-const DAY: Span = Span::hours(24);
+pub(crate) const MINUTE: Span = Span::seconds(60);
+pub(crate) const HOUR: Span = Span::hours(1);
+pub(crate) const DAY: Span = Span::hours(24);
 
 /// One interval's trades in one market, or its marks, which have no volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,7 @@ impl Candle {
         Self { start, open: price, high: price, low: price, close: price, volume, notional, trades }
     }
 
-    fn followed_by(self, later: Self) -> Self {
+    pub(crate) fn followed_by(self, later: Self) -> Self {
         Self {
             high: self.high.max(later.high),
             low: self.low.min(later.low),
@@ -93,7 +93,7 @@ impl Candle {
 
 impl Place {
     /// The first place of candles of this length from `start` on.
-    fn first(Span(length): Span, start: Stamp) -> Self {
+    pub fn first(Span(length): Span, start: Stamp) -> Self {
         Self { length, start, market: MarketId(0) }
     }
 
@@ -102,7 +102,7 @@ impl Place {
         encode(&(length.to_be_bytes(), start.0.to_be_bytes(), market.0.to_be_bytes()))
     }
 
-    fn of(key: &[u8]) -> Result<Self, Error> {
+    pub fn of(key: &[u8]) -> Result<Self, Error> {
         let (length, start, market) = decode(key)?;
         let (length, start) = (u64::from_be_bytes(length), Stamp(u64::from_be_bytes(start)));
         Ok(Self { length, start, market: MarketId(u16::from_be_bytes(market)) })

@@ -15,6 +15,7 @@ mod chain;
 mod checkpoint;
 mod collateral_statement;
 pub mod daily;
+mod days;
 mod durable;
 mod ends;
 mod entry;
@@ -53,6 +54,7 @@ mod writer;
 
 pub use candles::{Candle, Interval};
 pub use cash_statement::Closing;
+pub use days::MarketDay;
 #[cfg(feature = "faults")]
 pub use durable::BEFORE_SYNC;
 pub use entry::{Entry, Kind, PAGE_MAX, Page, Paging, Proven};

@@ -162,6 +162,27 @@ impl History {
         self.page(List { subject: Subject::Account(account), filter }, paging, entry)
     }
 
+    /// `filter`, ending with the millisecond of the `count`th oldest of the account's entries that it
+    /// admits and that no restore has undone. It is unchanged if there are fewer.
+    pub fn oldest(&self, account: Key, filter: Filter, count: u32) -> Result<Filter, Error> {
+        let ledgers = self.shared.index.read().ledgers.clone();
+        let is_counted = |row: &&Row| {
+            filter.admits(&row.label) && !ledgers[row.label.ledger.index()].is_undone(row)
+        };
+        let is_wanted = |run: &Run| filter.may_match(run) && !filter.starts_after(run);
+        let (mut replay, mut left) = (self.replay(Subject::Account(account), 0)?, count as usize);
+        let mut last = Stamp::default();
+        while left > 0 {
+            let Some(rows) = self.next_run(&mut replay, is_wanted)? else { return Ok(filter) };
+            for row in rows.iter().filter(is_counted).take(left) {
+                (last, left) = (last.max(row.label.stamp), left - 1);
+            }
+        }
+        let end = Stamp((last.0 + 1).next_multiple_of(1_000));
+        let to = Some(filter.period.to.map_or(end, |to| to.min(end)));
+        Ok(Filter { period: Period { to, ..filter.period }, ..filter })
+    }
+
     /// The newest entry that passes `filter`, is `wanted`, and has not been undone by a restore.
     pub(crate) fn newest(
         &self,

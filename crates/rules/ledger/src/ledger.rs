@@ -25,6 +25,7 @@ use crate::revoked::{Overtaken, Revoked};
 use crate::rules::{Context, Peer, Rules, Uncounted, Work};
 use crate::sending::Sender;
 use crate::sessions::Sessions;
+use crate::tickers::tickers;
 use crate::versions::PeerVersions;
 
 /// The version of the state's encoding, which is its first two bytes.
@@ -521,6 +522,8 @@ impl<R: Rules> Ledger<R> {
             Query::Unacknowledged { peer, owner } => {
                 Ok(self.funds.unacknowledged(&self.links[self.link_index(peer)?], owner))
             }
+            Query::Tickers { ref markets } => tickers(markets.as_deref(), |it| self.query(it)),
+            _ if let Some(whole) = query.whole() => query.part_of(self.query(&whole)?),
             _ => self.rules.query(self.describe_in(Context::default()), query),
         }
     }
@@ -536,11 +539,18 @@ impl<R: Rules> Ledger<R> {
             | Query::Reopening
             | Query::Mandates
             | Query::Versions
+            | Query::Tickers { .. }
             | Query::Handovers { .. } => Reading::now(self.query(query)),
             Query::Unacknowledged { peer, owner } => {
                 let link = self.link_index(peer).map(|index| self.links[index].clone());
                 let funds = self.funds.clone();
                 Reading::later(move || Ok(funds.unacknowledged(&link?, owner)))
+            }
+            _ if let Some(whole) = query.whole() => {
+                let context = self.describe_in(Context::default());
+                let (part, query) = (self.rules.read_part(query), query.clone());
+                let reading = part.unwrap_or_else(|| self.rules.read(context, &whole));
+                reading.then(move |view| query.part_of(view)).within(|ledger| &mut ledger.rules)
             }
             _ => {
                 let context = self.describe_in(Context::default());

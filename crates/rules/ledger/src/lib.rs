@@ -30,6 +30,7 @@ mod sending;
 mod sessions;
 mod shards;
 pub mod stored;
+mod tickers;
 mod totals;
 mod versions;
 

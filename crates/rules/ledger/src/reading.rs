@@ -47,6 +47,20 @@ impl<S: ?Sized + 'static> Reading<S> {
         }))
     }
 
+    /// The same reading, whose view the other thread then passes through `change`.
+    pub fn then(self, change: impl FnOnce(View) -> Result<View, Refusal> + Send + 'static) -> Self {
+        match self {
+            Self::Done(answer) => Self::later(|| change(answer()?)),
+            Self::Slow(mut step) => {
+                let mut change = Some(change);
+                Self::Slow(Box::new(move |state| {
+                    let (answer, change) = (step(state)?, change.take()?);
+                    Some(Box::new(|| change(answer()?)))
+                }))
+            }
+        }
+    }
+
     /// The same reading, of a state that has this one as a `part`.
     pub fn within<W: 'static>(self, part: fn(&mut W) -> &mut S) -> Reading<W> {
         self.within_some(move |whole| Some(part(whole)))

@@ -62,6 +62,11 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         Reading::now(self.query(context, query))
     }
 
+    /// Begins to read at least what a [part](Query::whole) asks for, if that costs less than its whole.
+    fn read_part(&mut self, _query: &Query) -> Option<Reading<Self>> {
+        None
+    }
+
     /// Everyone who holds anything here, in any order, for an [`Export`](crate::Export).
     fn holders(&self) -> Vec<wire::Key> {
         vec![]

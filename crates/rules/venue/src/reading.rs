@@ -44,6 +44,21 @@ impl Venue {
         }
     }
 
+    /// A part with no orders need not go through them, nor one with no claims through those.
+    pub(crate) fn read_without_orders(&mut self, query: &Query) -> Option<Reading<Self>> {
+        let Query::AccountPart { account, orders, claims } = query else { return None };
+        let id = self.find_large(account).filter(|_| orders.limit == 0)?;
+        let mut view = Box::new(self.account_summary(id));
+        if claims.limit == 0 {
+            return Some(Reading::now(Ok(View::Account(view))));
+        }
+        let (account, venue) = (self.traders.accounts[id].clone(), self.with_claims_of(&[id]));
+        Some(Reading::later(move || {
+            venue().list_claims(&mut view, id, &account);
+            Ok(View::Account(view))
+        }))
+    }
+
     fn find_large(&self, key: &Key) -> Option<AccountId> {
         self.traders.accounts.find(key).filter(|id| self.has_more_than(*id, AT_ONCE_MAX))
     }

@@ -118,6 +118,10 @@ impl Rules for Venue {
         self.begin_reading(context, query)
     }
 
+    fn read_part(&mut self, query: &Query) -> Option<Reading<Self>> {
+        self.read_without_orders(query)
+    }
+
     fn tables(&mut self) -> Vec<Listed<'_>> {
         let mut tables = Vec::from(self.traders.accounts.tables());
         // Accounts are most of a cut, and most of their bytes would be zeros.

@@ -179,6 +179,14 @@ impl Rules for Versioned {
         }
     }
 
+    fn read_part(&mut self, query: &Query) -> Option<Reading<Self>> {
+        let Self::V6(venue) = self else { return None };
+        Some(venue.read_part(query)?.within_some(|it| match it {
+            Self::V6(venue) => Some(&mut **venue),
+            _ => None,
+        }))
+    }
+
     fn tables(&mut self) -> Vec<Listed<'_>> {
         with_venue!(self, it => it.tables(), _ => vec![])
     }

@@ -302,6 +302,9 @@ impl Topic {
     /// The query whose answer starts this topic's feed on `ledger`.
     pub fn snapshot(self, ledger: LedgerId) -> Query {
         match self {
+            Topic::Collateral { account } if ledger == LedgerId::VENUE => {
+                Query::AccountPart { account, orders: OrderFilter::NONE, claims: LienFilter::ALL }
+            }
             Topic::Account { account } | Topic::Collateral { account } => match ledger {
                 LedgerId::VENUE => Query::Account { account },
                 _ => Query::Holdings { owner: account },

@@ -80,6 +80,24 @@ pub enum Query {
     Gate,
     /// Collateral ledger, from version 6: what waits at its gate, or only what names `owner`.
     GateBacklog { owner: Option<Key> },
+    /// Venue: an account with only some of its orders and claims, and by default with none.
+    AccountPart {
+        account: Key,
+        #[serde(default)]
+        orders: OrderFilter,
+        #[serde(default)]
+        claims: LienFilter,
+    },
+    /// Collateral ledger: an owner's holdings with only some of its liens, and by default with none.
+    HoldingsPart {
+        owner: Key,
+        #[serde(default)]
+        liens: LienFilter,
+    },
+    /// Venue: a preview whose accounts have no orders and no claims.
+    PreviewPart { account: Key, action: Action },
+    /// Venue: these markets, or else all, with their best prices. An id that is not listed is left out.
+    Tickers { markets: Option<Vec<MarketId>> },
 }
 
 /// The answer to a [`Query`].
@@ -124,6 +142,7 @@ pub enum View {
     Unreturned(Vec<Unreturned>),
     Gate(Option<Box<GateView>>),
     GateBacklog(GateBacklog),
+    Tickers(Vec<Ticker>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -182,8 +182,8 @@ impl Init {
                 show_fingerprint(&deployment, &out, "Send it to every party.", output)
             }
             Step::Fingerprint { deployment: file } => {
-                let next = "It changes whenever `operator refresh` changes the file.";
-                show_fingerprint(&file.read()?, &file.path, next, output)
+                let deployment = file.read()?;
+                output.show(&fingerprint_data(&deployment), founding::fingerprint(&deployment))
             }
             Step::Check { charters, deployment: file } => {
                 let deployment = file.read()?;
@@ -216,5 +216,9 @@ impl Party {
 fn show_fingerprint(deployment: &Deployment, path: &Path, next: &str, output: Output) -> Outcome {
     let fingerprint = founding::fingerprint(deployment);
     let text = format!("The fingerprint of {} is\n{fingerprint}\n{next}", path.display());
-    output.show(&json!({ "deployment": deployment.id, "fingerprint": fingerprint }), text)
+    output.show(&fingerprint_data(deployment), text)
+}
+
+fn fingerprint_data(deployment: &Deployment) -> serde_json::Value {
+    json!({ "deployment": deployment.id, "fingerprint": founding::fingerprint(deployment) })
 }

@@ -4,10 +4,10 @@ Both classes may block on such a read.
 """
 
 from collections.abc import Iterator
+from operator import attrgetter
 
 from .. import events, models
 from ..blocking import Client
-from ..errors import Refused
 from ..feeds import Snapshot, Update
 from ..history import OnGap
 
@@ -22,7 +22,11 @@ class Fills:
         self._client, self._market, self._on_gap = client, market, on_gap
         self._at: models.BlockInfo | None = None
 
-    def after(self, item: Snapshot | Update) -> list[models.PastFill]:
+    def after(self, *items: Snapshot | Update) -> list[models.PastFill]:
+        """Takes one snapshot, or any number of updates."""
+        return [fill for item in items for fill in self._after_one(item)]
+
+    def _after_one(self, item: Snapshot | Update) -> list[models.PastFill]:
         fills, last, at = [], self._at, item.at
         if _is_repeat(at, last):
             return []
@@ -47,10 +51,12 @@ class Orders:
         """The stamps of the reports that were read ahead of the feed, until it passes them."""
         self._at: models.BlockInfo | None = None
 
-    def after(self, item: Snapshot | Update) -> list[models.OrderReport]:
-        if _is_repeat(item.at, self._at):
+    def after(self, *items: Snapshot | Update) -> list[models.OrderReport]:
+        """Takes one snapshot, or any number of updates, which then share one read."""
+        if not (new := [it for it in items if not _is_repeat(it.at, self._at)]):
             return []
-        reports = self._changed_in(item) if isinstance(item, Update) else list(self._read_again())
+        item, updates = new[-1], [it for it in new if isinstance(it, Update)]
+        reports = self._changed_in(updates) if updates else list(self._read_again())
         for it in reports:
             self._open[it.id] = it
             if it.status != "open":
@@ -60,34 +66,27 @@ class Orders:
         self._at = item.at
         return reports
 
-    def _changed_in(self, update: Update) -> list[models.OrderReport]:
+    def _changed_in(self, updates: list[Update]) -> list[models.OrderReport]:
         changed: dict[int, models.OrderReport] = {}
         unsure: set[int] = set()
 
-        def is_news(market: int, id: int) -> bool:
-            return self._market in (None, market) and update.at.stamp > self._given_until.get(id, 0)
+        def is_news(market: int, id: int, at: models.BlockInfo) -> bool:
+            return self._market in (None, market) and at.stamp > self._given_until.get(id, 0)
 
-        for event in update.parsed:
+        for at, event in ((it.at, event) for it in updates for event in it.parsed):
             match event:
                 case events.Fill(fill=fill) if fill.order is not None:
-                    if is_news(fill.market, fill.order):
+                    if is_news(fill.market, fill.order, at):
                         unsure.add(fill.order)
-                case events.Order(order=order) if is_news(order.order.market, order.id):
+                case events.Order(order=order) if is_news(order.order.market, order.id, at):
                     old = changed.get(order.id) or self._open.get(order.id)
-                    changed[order.id] = _unfilled(old, event, update.at)
+                    changed[order.id] = _unfilled(old, event, at)
                     if old.filled if old else event.change != "opened":
                         unsure.add(order.id)
-        changed |= {id: report for id in sorted(unsure) if (report := self._read(id))}
+        # The history soon forgets an order that ended with no fill, and leaves it out.
+        read = self._client.order_reports(sorted(unsure)) if unsure else []
+        changed |= {it.id: it for it in sorted(read, key=attrgetter("id")) if it.id in unsure}
         return list(changed.values())
-
-    def _read(self, id: int) -> models.OrderReport | None:
-        """The history soon forgets an order that ended with no fill."""
-        try:
-            return self._client.order_status(id)
-        except Refused as refusal:
-            if refusal.code != "no_such_order":
-                raise
-            return None
 
     def _read_again(self) -> Iterator[models.OrderReport]:
         found = {it.id: it for it in self._client.open_orders(self._market)}

@@ -114,10 +114,15 @@ def select(
     if since is None:
         return list(islice(newest_first, limit or LIMIT_DEFAULT))[::-1]
     items = list(newest_first)[::-1]
-    if not limit or len(items) <= limit:
+    if len(items) <= (limit := limit or LIMIT_DEFAULT):
         return items
     last = stamp(items[limit - 1]) // 1_000
     return list(takewhile(lambda it: stamp(it) // 1_000 <= last, items))
+
+
+def oldest(since: int | None, limit: int | None) -> int | None:
+    """How many of a period's oldest items `select` needs, if it needs those."""
+    return None if since is None else limit or LIMIT_DEFAULT
 
 
 class MarketData(ccxt.Exchange):  # type: ignore[misc]
@@ -163,21 +168,18 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
     ) -> dict[str, Json]:
         given.refuse(params)
         self.load_markets()
-        listings, tickers = self.client.listings(), {}
-        since = (self.milliseconds() - 86_400_000) * 1_000
-        for market in map(self.market, symbols or self.symbols):
-            id = self._market_id(market["symbol"])
-            try:
-                book = self.client.book(id, 1)
-            except Refused as refusal:
-                if symbols or refusal.code != "unknown_market":
-                    raise
-                warnings.warn(f"a ticker is left out: {refusal}", RuntimeWarning, stacklevel=1)
+        ids = {it: self._market_id(it) for it in map(self.symbol, symbols or self.symbols)}
+        wanted = list(ids.values()) if symbols else None
+        found = {it.listed.market.id: it for it in self.client.tickers(wanted)}
+        days = {it.market: it for it in self.client.days(wanted, on_gap=self._warn_of)}
+        now, tickers = structures.when(self.microseconds()), {}
+        for symbol, id in ids.items():
+            if id not in found or structures.symbol(found[id].listed.market) != symbol:
+                cause = f"a ticker is left out: {symbol} is no longer listed"
+                warnings.warn(cause, RuntimeWarning, stacklevel=1)
                 continue
-            day = list(self.client.candles(id, "15m", since=since, on_gap=self._warn_of))
-            fields = structures.ticker(listings.markets[id], book, day)
-            now = self._now(market["symbol"])
-            tickers[market["symbol"]] = self.safe_ticker({**fields, **now}, market)
+            fields = structures.ticker(found[id], days.get(id)) | now | {"symbol": symbol}
+            tickers[symbol] = self.safe_ticker(fields, self.market(symbol))
         return tickers
 
     @translated
@@ -261,8 +263,7 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
     @translated
     def fetch_market_leverage_tiers(self, symbol: str, params: Json | None = None) -> list[Json]:
         given.refuse(params)
-        id = self._market_id(symbol)
-        return [structures.leverage_tier(self.client.listings().markets[id])]
+        return [structures.leverage_tier(self._listed_market(symbol))]
 
     def _candles(
         self, symbol: str, timeframe: str, period: Json, limit: int | None, mark: bool
@@ -291,11 +292,18 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         self.load_markets(reload=True)
         return named_id(int(self.market(symbol)["id"]), name)
 
+    def _listed_market(self, symbol: str) -> models.ListedMarket:
+        [ticker] = self.client.tickers([self._market_id(symbol)])
+        return ticker.listed
+
     def _optional_id(self, symbol: str | None) -> int | None:
         return None if symbol is None else self._market_id(symbol)
 
     def _in(self, market: int, fields: Json) -> Json:
-        """Adds the symbol. Markets are loaded again if this one was listed or renumbered since."""
+        return {**fields, "symbol": self._symbol_of(market)}
+
+    def _symbol_of(self, market: int) -> str:
+        """Markets are loaded again if this one was listed or renumbered since."""
         [loaded, *_] = (self.markets_by_id or {}).get(str(market)) or [None]
         is_current = loaded is not None
         try:
@@ -303,8 +311,10 @@ class MarketData(ccxt.Exchange):  # type: ignore[misc]
         except Refused:  # A restore has undone its listing.
             listed = {it.market.id: it.market.name for it in self.client.listings().markets}
             is_current = listed.get(market) == loaded["base"]
-        self.load_markets(reload=not is_current)
-        return {**fields, "symbol": self.safe_symbol(str(market))}
+        if is_current:
+            return str(loaded["symbol"])
+        self.load_markets(reload=True)
+        return str(self.safe_symbol(str(market)))
 
     def _now(self, symbol: str) -> Json:
         return {**structures.when(self.microseconds()), "symbol": self.market(symbol)["symbol"]}

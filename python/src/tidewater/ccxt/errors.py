@@ -67,7 +67,7 @@ def translated(method: Callable[Arguments, Value]) -> Callable[Arguments, Value]
                 # The caller will look for its order, which must not be able to run after that.
                 time.sleep(max(error.runs_until - time.monotonic(), 0))
             raise as_ccxt(error) from error
-        except (ArithmeticError, IndexError) as error:
+        except (ArithmeticError, LookupError) as error:
             raise ccxt.BadResponse(f"tidewater gave figures that do not fit: {error!r}") from error
 
     return call

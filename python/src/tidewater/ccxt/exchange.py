@@ -18,7 +18,7 @@ from ..errors import TidewaterError
 from ..values import Json
 from . import params as given
 from . import prices, structures
-from .base import LIMIT_DEFAULT, MarketData, select
+from .base import LIMIT_DEFAULT, MarketData, oldest, select
 from .errors import translated
 
 
@@ -42,9 +42,10 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         given.refuse(params)
         wanted = {self._market_id(symbol) for symbol in symbols or []}
-        account = self.client.account()
+        account = self.client.account_part()
         held = [it for it in account.positions if not wanted or it.market in wanted]
-        terms = [it.market for it in self.client.listings().markets]
+        tickers = self.client.tickers([it.market for it in held]) if held else []
+        terms = {it.listed.market.id: it.listed.market for it in tickers}
         fields = (
             self._in(it.market, structures.position(it, terms[it.market], account.preferences))
             for it in held
@@ -65,8 +66,8 @@ class Tidewater(MarketData):
     @translated
     def fetch_leverage(self, symbol: str, params: Json | None = None) -> Json:
         given.refuse(params)
-        terms = self.client.listings().markets[self._market_id(symbol)].market
-        rate = self.client.account().preferences.initial_margin(terms)
+        terms = self._listed_market(symbol).market
+        rate = self.client.account_part().preferences.initial_margin(terms)
         sides = dict.fromkeys(("longLeverage", "shortLeverage"), structures.leverage(rate))
         return {**structures.info(terms), "symbol": symbol, "marginMode": "cross", **sides}
 
@@ -78,10 +79,9 @@ class Tidewater(MarketData):
     @translated
     def fetch_trading_fee(self, symbol: str, params: Json | None = None) -> Json:
         given.refuse(params)
-        id = self._market_id(symbol)
-        market, tier = self.client.listings().markets[id].market, self.client.account().fee_tier
+        market, tier = self._listed_market(symbol).market, self.client.account_part().fee_tier
         offers = [market, tier or market]
-        return self._in(id, structures.info(tier or market)) | {
+        return self._in(market.id, structures.info(tier or market)) | {
             "taker": float(min(it.taker_fee for it in offers)),
             "maker": float(min(it.maker_fee for it in offers)),
             "percentage": True,
@@ -155,7 +155,7 @@ class Tidewater(MarketData):
         instruction = orders.cancel(**given.order_name(id, params))
         [(field, name)] = instruction["order"].items()
         if symbol is not None and not self._connection.has_seen(self._market_id(symbol), name):
-            for it in client.account().orders:
+            for it in client.account_part(orders=[instruction["order"]]).orders:
                 if name in (it.id, it.order.client_id):
                     self._require_market(it.order, symbol)
         result = client.order(instruction, call=call)
@@ -244,7 +244,9 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> list[Json]:
         market, period = self._optional_id(symbol), given.period(since, params)
-        fills = self.client.fills(market, **period, on_gap=self._warn_of)
+        fills = self.client.fills(
+            market, **period, oldest=oldest(since, limit), on_gap=self._warn_of
+        )
         return self._trades(select(fills, since, limit))
 
     @translated
@@ -271,7 +273,9 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> list[Json]:
         market, period = self._optional_id(symbol), given.period(since, params)
-        items = self.client.history("funding", market=market, **period, on_gap=self._warn_of)
+        items = self.client.history(
+            "funding", market=market, **period, oldest=oldest(since, limit), on_gap=self._warn_of
+        )
         return [
             self._in(cash.reason.market, structures.info(it) | structures.when(it.stamp))
             | {"id": str(it.id), "code": structures.QUOTE, "amount": float(cash.change)}
@@ -290,8 +294,11 @@ class Tidewater(MarketData):
         if price is None:
             return None
         limit = prices.exact(price)
-        if not limit % prices.exact(self.market(symbol)["info"]["market"]["tick"]):
+        terms = self.market(symbol)["info"]["market"]
+        if not limit % (tick := Decimal(terms["tick"])):
             return limit
+        if limit * Decimal(terms["band"]) >= prices.TICKS_IN_BAND_MIN * tick:
+            return prices.no_worse(limit, side, tick)
         id = self._market_id(symbol)
         listed = self._connection.listings(self.client).markets[id]
         return prices.no_worse(limit, side, prices.step(listed))
@@ -339,7 +346,7 @@ class Tidewater(MarketData):
                 rises = params.pop("triggerDirection") == "ascending"
             elif name == "stopPrice":
                 rises = side == "buy"
-            elif mark := self.client.listings().markets[self._market_id(symbol)].mark:
+            elif mark := self._listed_market(symbol).mark:
                 rises = level > mark
             else:
                 raise ccxt.ArgumentsRequired(

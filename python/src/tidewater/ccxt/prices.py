@@ -7,6 +7,8 @@ import ccxt
 from ..models import ListedMarket, Side
 
 MILLIONTH = Decimal("0.000001")
+TICKS_IN_BAND_MIN = 100
+"""With this many in the band around a price, its tick is far from waived, so no mark is read."""
 
 
 def exact(price: float | str) -> Decimal:

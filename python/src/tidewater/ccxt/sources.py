@@ -2,11 +2,14 @@
 
 import asyncio
 import heapq
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
+from itertools import groupby
 
 from .. import events, models
 from ..feeds import Snapshot, Update
+from ..lag import Lag
 from ..values import Json
 from . import structures
 from .streams import Changes
@@ -14,7 +17,9 @@ from .streams import Changes
 REREAD_SECONDS = 1.0
 """How often something that no feed carries is read again, since a history trails the feeds."""
 REREAD_SECONDS_MIN = 0.1
-"""The least pause between two such reads, however busy the feed is."""
+"""The least pause between two such reads. After a slow one it is longer, to spare the path."""
+WAITING_MAX = 1_000
+"""With this many items waiting to be folded, a feed is not read."""
 
 Feed = Callable[[], AsyncGenerator[Snapshot | Update, None]]
 Fold = Callable[[Snapshot | Update], Awaitable[Changes]]
@@ -25,6 +30,36 @@ async def folded(feed: Feed, fold: Fold) -> AsyncGenerator[Changes, None]:
         async for item in items:
             if changes := await fold(item):
                 yield changes
+
+
+async def folded_in_runs(
+    feed: Feed, fold: Callable[..., Awaitable[Changes]]
+) -> AsyncGenerator[Changes, None]:
+    """Like `folded`, but the updates that come during one `fold` all go to the next."""
+    waiting, lag = asyncio.Queue[Snapshot | Update | Exception](WAITING_MAX), Lag("account")
+
+    async def listen() -> None:
+        try:
+            async with aclosing(feed()) as items:
+                async for item in items:
+                    await waiting.put(item)
+        except Exception as error:
+            await waiting.put(error)
+
+    listening = asyncio.create_task(listen())
+    try:
+        while True:
+            taken = [await waiting.get(), *(waiting.get_nowait() for _ in range(waiting.qsize()))]
+            for is_update, run in groupby(taken, lambda it: isinstance(it, Update)):
+                for items in [list(run)] if is_update else [[it] for it in run]:
+                    if isinstance(last := items[-1], Exception):
+                        raise last
+                    changes = await fold(*items)
+                    lag.note(last.at.stamp)
+                    if changes:
+                        yield changes
+    finally:
+        listening.cancel()
 
 
 async def reread(
@@ -41,13 +76,15 @@ async def reread(
     listening = asyncio.create_task(listen())
     try:
         yield (known := await read())
+        took = 0.0
         while not listening.done():
-            await asyncio.sleep(REREAD_SECONDS_MIN)
+            await asyncio.sleep(min(max(REREAD_SECONDS_MIN, took), REREAD_SECONDS))
             with suppress(TimeoutError):
                 async with asyncio.timeout(REREAD_SECONDS):
                     await moved.wait()
             moved.clear()
-            before, known = known, await read()
+            began, before, known = time.monotonic(), known, await read()
+            took = time.monotonic() - began
             if changes := {key: it for key, it in known.items() if _differs(before.get(key), it)}:
                 yield changes
         listening.result()

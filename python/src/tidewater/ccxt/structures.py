@@ -97,19 +97,17 @@ def candle(it: models.Candle) -> list[Any]:
     return [it.start // 1_000, *map(float, (it.open, it.high, it.low, it.close, it.volume))]
 
 
-def ticker(listed: models.ListedMarket, book: models.Book, day: list[models.Candle]) -> Json:
-    """`day` is newest first."""
+def ticker(it: models.Ticker, day: models.MarketDay | None) -> Json:
     fields = {
-        **info(listed),
-        "markPrice": number(live_mark(listed)),
-        "baseVolume": float(sum(it.volume for it in day)),
-        "quoteVolume": float(sum(it.notional for it in day)),
+        **info(it.listed),
+        "markPrice": live_mark(it.listed),
+        "baseVolume": day.volume if day else 0.0,
+        "quoteVolume": day.notional if day else 0.0,
     }
-    for name, side in (("bid", book.bids), ("ask", book.asks)):
-        fields[name], fields[f"{name}Volume"] = levels(side)[0] if side else (None, None)
+    for name, best in (("bid", it.bid), ("ask", it.ask)):
+        fields[name], fields[f"{name}Volume"] = (best.price, best.size) if best else (None, None)
     if day:
-        fields["high"], fields["low"] = max(it.high for it in day), min(it.low for it in day)
-        fields["open"], fields["close"] = day[-1].open, day[0].close
+        fields |= {"open": day.open, "high": day.high, "low": day.low, "close": day.close}
     return {name: float(it) if isinstance(it, Decimal) else it for name, it in fields.items()}
 
 

@@ -303,17 +303,17 @@ def _fills(exchange: BlockingCopy, symbol: str | None) -> Source:
 
 def _of_account(
     exchange: BlockingCopy,
-    after: Callable[[Snapshot | Update], list[Item]],
+    after: Callable[..., list[Item]],
     unify: Callable[[Item], tuple[int, Json]],
 ) -> Source:
     """`unify` may have to read the markets, so its items are kept until it has succeeded."""
     pending: list[Item] = []
 
-    def fold(item: Snapshot | Update) -> Changes:
-        pending.extend(after(item))
+    def fold(*items: Snapshot | Update) -> Changes:
+        pending.extend(after(*items))
         changes: Changes = dict(map(unify, pending))
         pending.clear()
         return changes
 
-    feed = partial(exchange.client.async_feed, "account")
-    return partial(sources.folded, feed, lambda item: on_new_thread(partial(fold, item)))
+    feed = partial(exchange.client.async_feed, "account", brief=True)
+    return partial(sources.folded_in_runs, feed, lambda *it: on_new_thread(partial(fold, *it)))

@@ -46,7 +46,7 @@ impl Step {
     }
 
     /// Where a reader is after this step, which it numbered `sequence`.
-    pub(super) fn place(&self, sequence: u64) -> Resume {
+    pub fn place(&self, sequence: u64) -> Resume {
         Resume { sequence, block: self.block, stamp: Some(self.stamp) }
     }
 
@@ -54,7 +54,7 @@ impl Step {
         self.stamp
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.encoded.len()
     }
 

@@ -37,7 +37,8 @@ pub struct Arrival {
 impl Watch {
     /// For a top-up of `lien`, or for a new lien.
     pub async fn start(trader: &Trader, lien: Option<LienId>) -> Self {
-        let mut feed = trader.client().venue().feed(Topic::Collateral { account: trader.key() });
+        let venue = trader.client().venue();
+        let mut feed = venue.feed(Topic::Collateral { account: trader.key() });
         let starting = async {
             feed.next().await.ok()?;
             match lien {
@@ -45,7 +46,7 @@ impl Watch {
                 None => Some(Start::default()),
             }
         };
-        let start = timeout(READ_WAIT, starting).await.ok().flatten();
+        let start = venue.within(READ_WAIT, starting).await.ok().flatten();
         Self(start.map(|start| (feed, start)))
     }
 
@@ -92,8 +93,7 @@ impl Start {
     /// In this order, a top-up that comes between two reads shows as a change in `locked`.
     async fn read(trader: &Trader, id: LienId) -> Option<Self> {
         let (client, owner) = (trader.client(), trader.key());
-        let liens = trader.holdings(id.ledger).await.ok()?.liens;
-        let locked = liens.iter().find(|it| it.id == id)?.locked;
+        let locked = trader.lien(id).await.ok()??.locked;
         let home = client.ledger(id.ledger).ok()?;
         let sent = home.unacknowledged(LedgerId::VENUE, owner).await.ok()?.value;
         let venue = client.venue().overview().await.ok()?;
@@ -127,9 +127,8 @@ impl Arrival {
 /// Waits until nothing about a lien is in flight. It is `None` if it has been emptied.
 pub async fn settled(trader: &Trader, id: LienId) -> Option<LienWhereabouts> {
     let client = trader.client();
-    let homes = Vec::from_iter(client.ledger(id.ledger).cloned());
     loop {
-        let all = client::whereabouts_on(client, &homes, trader.key(), READ_WAIT / 2).await;
+        let all = client::whereabouts_of(client, trader.key(), id, READ_WAIT / 2).await;
         let home_answered = all.ledgers.iter().any(|it| it.ledger == id.ledger && it.at.is_some());
         let lien = all.liens.into_iter().find(|lien| lien.id == id);
         if home_answered && lien.as_ref().is_none_or(|it| it.in_flight == Some(Default::default()))

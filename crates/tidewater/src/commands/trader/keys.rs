@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 
 use serde_json::json;
 use tokio::time::timeout;
-use wire::{Address, Key, Refusal, Span};
+use wire::{Address, Key, LienFilter, OrderFilter, Refusal, Span};
 
 use super::{KeyFile, READ_WAIT, Signer};
 use crate::failure::Outcome;
@@ -35,7 +35,7 @@ impl Keys {
         };
         let (public, file) = (key.public(), self.key.path.display().to_string());
         let mut text = match self.verb {
-            KeysVerb::New => format!("Saved a new key in {file}. Your account is\n{public}"),
+            KeysVerb::New => format!("Saved a new key in {file}. Its public key is\n{public}"),
             KeysVerb::Show => public.to_string(),
         };
         let address = Address(public).to_string();
@@ -72,7 +72,8 @@ impl Agent {
         let owner = self.signer.trader()?;
         let mut is_stranger = false;
         if self.revoke
-            && let Ok(Ok(account)) = timeout(READ_WAIT, owner.account()).await
+            && let Ok(Ok(account)) =
+                timeout(READ_WAIT, owner.account_part(OrderFilter::NONE, LienFilter::NONE)).await
         {
             is_stranger = account.agents.iter().all(|it| it.key != agent);
         }

@@ -170,7 +170,7 @@ impl Release {
 
 /// Whether the venue answers, and what is known of a lien.
 async fn find(trader: &Trader, id: LienId) -> (bool, Option<LienWhereabouts>) {
-    let all = client::whereabouts(trader.client(), trader.key(), READ_WAIT).await;
+    let all = client::whereabouts_of(trader.client(), trader.key(), id, READ_WAIT).await;
     (all.margin.is_some(), all.liens.into_iter().find(|lien| lien.id == id))
 }
 

@@ -10,7 +10,11 @@ use crate::output::{Output, table};
 
 /// Prints what an action would do. If it would be refused, so is the command, in the same words.
 pub async fn preview(trader: &Trader, action: Action, output: Output) -> Outcome {
-    let (preview, labels) = tokio::join!(trader.preview(action), Labels::read(trader.client()));
+    // Only JSON shows the orders and claims.
+    let read = async {
+        if output.json { trader.preview(action).await } else { trader.preview_part(action).await }
+    };
+    let (preview, labels) = tokio::join!(read, Labels::read(trader.client()));
     let preview = &preview?;
     let (before, after) =
         (margin_cells(&preview.before.margin), margin_cells(&preview.after.margin));

@@ -207,7 +207,7 @@ impl Move {
         let key = self.parent.key.read()?;
         let (from, to) =
             self.parent.between_as(key.clone(), &self.ends.from, &self.ends.to).await?;
-        let lien = find_lien(&from, id).await?.ok_or(Refusal::UnknownLien { lien: id })?;
+        let lien = from.lien(id).await?.ok_or(Refusal::UnknownLien { lien: id })?;
         let life = (!self.free).then_some(self.life);
         let release = Action::ReleaseWithLimits { lien: id, amount, seize_max, within: None };
         let (expected, room, labels) = tokio::join!(
@@ -251,16 +251,14 @@ impl Move {
 
 /// What the venue would release now, if it answers. Its refusal would otherwise come only on a feed.
 async fn releasable(from: &Trader, release: Action) -> Outcome<Option<Amount>> {
-    let Ok(Ok(preview)) = timeout(READ_WAIT, from.preview(release)).await else { return Ok(None) };
+    let Ok(Ok(preview)) = timeout(READ_WAIT, from.preview_part(release)).await else {
+        return Ok(None);
+    };
     match (preview.done, preview.refusal) {
         (Some(Done::Released { amount, .. }), _) => Ok(Some(amount)),
         (_, Some(refusal)) if !refusal.is_retryable() => Err(refusal.into()),
         _ => Ok(None),
     }
-}
-
-async fn find_lien(owner: &Trader, id: LienId) -> Outcome<Option<Lien>> {
-    Ok(owner.holdings(id.ledger).await?.liens.into_iter().find(|it| it.id == id))
 }
 
 /// Waits for a move to pass a drop from the lien `id` on `to` that account, in a block after the one in
@@ -331,7 +329,7 @@ fn shows_move(events: &[Event], id: LienId, to: Key) -> bool {
 async fn has_left(owner: &Trader, lien: Lien) -> bool {
     let is_done = |now: Option<Lien>| now.is_none_or(|it| it.dropped > lien.dropped);
     let wait = async {
-        while !find_lien(owner, lien.id).await.is_ok_and(is_done) {
+        while !owner.lien(lien.id).await.is_ok_and(is_done) {
             sleep(POLL).await;
         }
     };

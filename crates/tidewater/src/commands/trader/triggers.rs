@@ -4,7 +4,7 @@
 use client::Trader;
 use serde::Serialize;
 use tokio::time::timeout;
-use wire::{NewOrder, OrderId, Price, Side, Trigger};
+use wire::{LienFilter, NewOrder, OrderFilter, OrderId, OrderRef, Price, Side, Trigger};
 
 use super::READ_WAIT;
 
@@ -38,7 +38,8 @@ pub async fn look_up(trader: &Trader, id: OrderId) -> TriggerState {
 /// The account is read last, so it shows an order that fired at a mark which has moved on since.
 async fn has_triggered(trader: &Trader, id: OrderId) -> client::Result<bool> {
     let markets = trader.client().venue().listings().await?.value.markets;
-    let account = trader.account().await?;
+    let only = OrderFilter::only(vec![OrderRef::Id(id)]);
+    let account = trader.account_part(only, LienFilter::NONE).await?;
     let waits = |order: &NewOrder| {
         let mark = markets.get(order.market.index()).and_then(|market| market.mark);
         order.trigger.is_some_and(|it| !mark.is_some_and(|mark| reaches(mark, order.side, it)))

@@ -61,6 +61,9 @@ impl TimeReader {
         let text = cell.strip_suffix(" UTC").unwrap_or(cell);
         let micros = if text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.') {
             compact_date(text).or_else(|| unix_time(text)).or_else(|| self.local(text))
+        } else if let Some((local, offset)) = text.split_once(" GMT") {
+            let ahead = if offset.is_empty() { Some(0) } else { offset_micros(offset) };
+            self.local(local).zip(ahead).and_then(|(it, ahead)| it.checked_add_signed(-ahead))
         } else if text.ends_with(']') && with_offset(text).is_none() {
             return Err("this time names a zone but gives no offset; write it like \
                         2025-10-10T16:30:00-04:00"
@@ -92,6 +95,12 @@ fn in_utc(time: DateTime) -> Option<u64> {
 
 fn with_offset(text: &str) -> Option<u64> {
     text.parse::<jiff::Timestamp>().ok()?.as_microsecond().try_into().ok()
+}
+
+/// Such as `+0200` or `-04:00`.
+fn offset_micros(text: &str) -> Option<i64> {
+    let read = |pattern| jiff::fmt::strtime::parse(pattern, text).ok()?.offset();
+    Some(i64::from(["%z", "%:z"].into_iter().find_map(read)?.seconds()) * 1_000_000)
 }
 
 /// Such as `20251010` or `202510102030`. As Unix times, these would be before 1977 or after 2600.

@@ -11,7 +11,7 @@ use super::cells::{DateOrder, DecimalMark, TimeReader, is_missing, read_price};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// Headings in lower case and without punctuation. The first that a file has is used.
-const TIME_HEADINGS: [&str; 12] = [
+const TIME_HEADINGS: [&str; 13] = [
     "time",
     "timestamp",
     "unix",
@@ -22,6 +22,7 @@ const TIME_HEADINGS: [&str; 12] = [
     "datetime",
     "gmttime",
     "utctime",
+    "localtime",
     "snappedat",
     "date",
 ];
@@ -123,6 +124,11 @@ pub fn is_row(record: &StringRecord) -> bool {
     !is_note && !record.iter().all(str::is_empty)
 }
 
+/// Whether a row repeats the `headings`, as where one file has been joined to another.
+pub fn repeats(record: &StringRecord, headings: &StringRecord) -> bool {
+    record.iter().map(|cell| cell.trim_start_matches('\u{feff}')).eq(headings)
+}
+
 /// In capitals it may be a market's name.
 fn is_note(heading: &str) -> bool {
     plain(heading) == "note" && heading != "NOTE"
@@ -198,7 +204,10 @@ impl Layout {
         };
         for column in prices.iter().map(|it| it.0).chain([time]) {
             let name = &headings[column];
-            if named().any(|(other, it)| other != column && it.eq_ignore_ascii_case(name)) {
+            // Markets' names ignore case, but `t` and `T` are a bar's start and its end.
+            let is_same =
+                |it: &str| it == name || (column != time && it.eq_ignore_ascii_case(name));
+            if named().any(|(other, it)| other != column && is_same(it)) {
                 return Err(format!("two columns are called {name:?}"));
             }
         }

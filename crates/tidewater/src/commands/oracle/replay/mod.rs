@@ -134,6 +134,7 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     let first = layout::with_headings_above(first, &text[..start], separator);
     let layout = Layout::of(&first, second.as_ref(), format).map_err(|why| at((start, why)))?;
     let mut symbols = format.market.as_ref().map(|market| Symbols::new(market, &first, &layout));
+    let headings = layout.has_headings.then(|| first.clone());
     let read = (!layout.has_headings).then_some(first).into_iter().chain(second).map(Ok);
     let records = read.chain(std::iter::from_fn(|| next_row().transpose()));
 
@@ -146,6 +147,9 @@ fn parse(text: &str, format: &Format) -> Result<Table, String> {
     let mut doubts = Doubts::default();
     for record in records {
         let record = record?;
+        if headings.as_ref().is_some_and(|it| layout::repeats(&record, it)) {
+            continue;
+        }
         let offset = offset_of(&record);
         layout.require_fit(&record).map_err(|why| at((offset, why)))?;
         layout.require_no_split_price(&record, separator).map_err(|why| at((offset, why)))?;

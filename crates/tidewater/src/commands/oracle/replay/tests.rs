@@ -22,6 +22,8 @@ fn files_as_people_save_them_read_like_the_clean_one() {
         "time\tBTC\t\n2025-10-10 20:30:00\t116955\t\n2025-10-10T20:31:00Z\t116896.5\t\n",
         "time;price\n13.10.2025 20:30;116.955\n13.10.2025 20:31;116.896,50\n",
         "time,price\n0,116955\n60,116896.5\n",
+        "t,T,s,i,o,c\n1760128200000,1760128259999,BTC,1m,1,116955\n\
+         1760128260000,1760128319999,BTC,1m,1,116896.5\n",
         "time,BTC,ETH\n0,116955,4010\n60,116896.5,4017\n",
     ] {
         assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
@@ -47,6 +49,10 @@ fn bars_read_as_their_closing_prices() {
          2025-10-10 20:31 UTC,116896.50000000001,1\n",
         "Date,Close/Last\n10/13/2025 8:31 PM,\"$116,896.50\"\n10/13/2025 8:30 PM,\"$116,955\"\n",
         "Date,Close\n202510102359,116955\n202510110000,116896.5\n",
+        // Two files joined, and local times on either side of a change of the clocks.
+        "open_time,close\n1760128200000,116955\n\u{feff}open_time,close\n1760128260000,116896.5\n",
+        "Local time,Close\n26.10.2025 02:59:00.000 GMT+0200,116955\n\
+         26.10.2025 02:00:00.000 GMT+0100,116896.5\n",
     ] {
         assert_eq!(read(text, &btc()).as_deref(), Ok(CLEAN), "{text:?}");
         let advice = read(text, &Format::default()).unwrap_err();

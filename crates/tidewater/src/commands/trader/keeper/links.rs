@@ -27,7 +27,7 @@ pub async fn live(client: &Client) -> Outcome<Links> {
     let Protocol { stale_after, seizure_window, .. } = client.deployment().protocol;
     let mut deadline = None;
     loop {
-        let overview = from_venue(client.venue().overview()).await?;
+        let overview = from_venue(client, client.venue().overview()).await?;
         let open = Vec::from_iter(overview.value.links.iter().filter(|it| is_open(it)));
         let live =
             Vec::from_iter(open.iter().filter(|it| is_heard(it, stale_after)).map(|it| it.peer));

@@ -6,7 +6,7 @@ use client::{Error, Ledger, Trader};
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
-use wire::{AssetId, LedgerId, Refusal};
+use wire::{AssetId, LedgerId, LienFilter, Refusal};
 
 use crate::commands::trader::account::require_answers;
 use crate::commands::trader::{READ_WAIT, Signer, names};
@@ -72,7 +72,8 @@ async fn revoke_all(owner: &Trader) -> Vec<Outcome<AssetId>> {
 /// Sends nothing to a silent ledger, so that the owner is not left in doubt.
 async fn revoke_on(owner: &Trader, home: &Ledger) -> Outcome<Vec<Outcome<AssetId>>> {
     let silent = |_| Failure::new("unreachable", format!("{} does not answer", home.name()));
-    let listed = timeout(READ_WAIT, owner.holdings(home.id())).await.map_err(silent)??.keepers;
+    let read = owner.holdings_part(home.id(), LienFilter::NONE);
+    let listed = timeout(READ_WAIT, read).await.map_err(silent)??.keepers;
     let known = owner.client().names().assets.into_iter().filter(|it| it.ledger == home.id());
     let assets = BTreeSet::from_iter(known.map(|it| it.id).chain(listed.iter().map(|it| it.asset)));
     let results = join_all(assets.into_iter().map(|asset| revoke(owner, home.id(), asset))).await;

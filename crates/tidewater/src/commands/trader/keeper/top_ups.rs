@@ -12,7 +12,7 @@ use futures::channel::mpsc;
 use futures::stream::FuturesUnordered;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Amount, AssetId, AssetName, Holdings, LedgerId, Lien, Names, Usd};
+use wire::{Amount, AssetId, AssetName, Holdings, LedgerId, Lien, LienFilter, Names, Usd};
 
 use super::links;
 use super::plan::{Cover, Situation, TopUp, cost};
@@ -140,7 +140,7 @@ impl<'a> TopUps<'a> {
     /// `None` if the margin is sound, and no top-up needs following.
     async fn read(&self) -> Outcome<Option<Situation>> {
         let (client, owner) = (self.trader.client(), self.trader.key());
-        let margin = from_venue(client.venue().margin(owner)).await?.value;
+        let margin = from_venue(client, client.venue().margin(owner)).await?.value;
         let follows =
             !self.sent.borrow().is_empty() && self.last_sent.get().elapsed() < FOLLOW_TIME;
         if !follows && self.cover.shortfall(margin.equity, margin.maintenance) == Usd::ZERO {
@@ -151,7 +151,7 @@ impl<'a> TopUps<'a> {
         let links::Links { stamp, fresh, recent } = links::live(client).await?;
         let read_at = Instant::now();
         let (mut all, listings) =
-            tokio::join!(self.survey(&fresh), from_venue(client.venue().listings()));
+            tokio::join!(self.survey(&fresh), from_venue(client, client.venue().listings()));
         let venue = &all.ledgers[0];
         let Some((margin, at)) = all.margin.zip(venue.at) else {
             return Err(venue_silent(venue.error.as_deref().unwrap_or_default()));
@@ -195,11 +195,11 @@ impl<'a> TopUps<'a> {
         let homes =
             self.trader.client().ledgers()[1..].iter().filter(|it| fresh.contains(&it.id()));
         let mut answers: FuturesUnordered<_> =
-            homes.map(async |home| (home, self.trader.holdings(home.id()).await)).collect();
+            homes.map(async |home| (home, self.holdings(home).await)).collect();
         let (mut answered, payable) = (vec![], RefCell::new(vec![]));
         let gather = async {
             while let Some((home, answer)) = answers.next().await {
-                let Ok(holdings) = answer else { continue };
+                let Some(holdings) = answer else { continue };
                 payable.borrow_mut().extend(self.payable(&holdings));
                 answered.push(home.clone());
             }
@@ -214,10 +214,16 @@ impl<'a> TopUps<'a> {
             }
         };
         tokio::select! {
-            _ = timeout(READ_WAIT, gather) => {}
+            () = gather => {}
             () = give_up, if !self.waits_for_all.get() => {}
         }
         answered
+    }
+
+    /// The owner's free funds and keepers on one ledger, if it answers.
+    async fn holdings(&self, home: &Ledger) -> Option<Holdings> {
+        let read = self.trader.holdings_part(home.id(), LienFilter::NONE);
+        home.within(READ_WAIT, read).await.ok()?.ok()
     }
 
     /// Whether a `fresh` ledger has a cheaper asset than those known to be `payable`, and the margin
@@ -291,7 +297,8 @@ impl<'a> TopUps<'a> {
 
     /// Without the venue's word there is no limit, since the margin matters more than the budget.
     async fn room(&self, asset: AssetId) -> Amount {
-        let room = from_venue(self.trader.client().venue().room(self.trader.key(), asset));
+        let client = self.trader.client();
+        let room = from_venue(client, client.venue().room(self.trader.key(), asset));
         room.await.map_or(Amount(u64::MAX), |it| it.value)
     }
 
@@ -336,9 +343,12 @@ impl<'a> TopUps<'a> {
     }
 }
 
-pub async fn from_venue<T>(read: impl Future<Output = client::Result<T>>) -> Outcome<T> {
+pub async fn from_venue<T>(
+    client: &client::Client,
+    read: impl Future<Output = client::Result<T>>,
+) -> Outcome<T> {
     let silent = |_| venue_silent("the venue does not answer");
-    timeout(READ_WAIT, read).await.map_err(silent)?.map_err(venue_silent)
+    client.venue().within(READ_WAIT, read).await.map_err(silent)?.map_err(venue_silent)
 }
 
 fn venue_silent(cause: impl Display) -> Failure {
