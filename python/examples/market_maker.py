@@ -10,16 +10,29 @@ the switch.
 
 import argparse
 import asyncio
+import random
 import signal
+import sys
 from contextlib import aclosing, suppress
 from decimal import Decimal
 
-from tidewater import AsyncClient, SecretKey, orders
+from tidewater import (
+    AsyncClient,
+    OutcomeUnknown,
+    Refused,
+    SecretKey,
+    TidewaterError,
+    Unreachable,
+    orders,
+)
 from tidewater.models import Market
 from tidewater.values import Json
 
 POSITION_LIMIT = 5
 """In quotes. At this position it stops quoting the side that would add to it."""
+QUIET_SECONDS_MAX = 3
+"""It quotes again after this long with no new price, which also keeps the switch from firing."""
+RETRY_SECONDS = 0.5
 
 
 def quotes(
@@ -37,10 +50,10 @@ def quotes(
 
 
 async def requote(client: AsyncClient, market: Market, options: argparse.Namespace) -> None:
-    listings, account, _ = await asyncio.gather(
-        client.listings(), client.account(), client.dead_mans_switch("10s")
+    [ticker], account, _ = await asyncio.gather(
+        client.tickers([market.id]), client.account_part(), client.dead_mans_switch("10s")
     )
-    listed = next(it for it in listings.markets if it.market.id == market.id)
+    listed = ticker.listed
     position = sum((it.size for it in account.positions if it.market == market.id), Decimal(0))
     fresh = []
     if listed.mark and listed.fresh:
@@ -52,19 +65,45 @@ async def requote(client: AsyncClient, market: Market, options: argparse.Namespa
     print(f"mark {listed.mark}, position {position}, {outcome}", flush=True)
 
 
+async def wait_out(error: TidewaterError) -> None:
+    """Overload and failovers pass. An unknown outcome is safe, as the next batch replaces all."""
+    if isinstance(error, Refused) and not error.retryable:
+        raise error
+    print(f"trying again: {error}", file=sys.stderr, flush=True)
+    await asyncio.sleep(RETRY_SECONDS * random.uniform(0.5, 1))
+
+
+async def watch_prices(client: AsyncClient, moved: asyncio.Event) -> None:
+    while True:
+        try:
+            async with aclosing(client.feed("prices")) as prices:
+                async for _ in prices:
+                    moved.set()
+            return
+        except (Refused, Unreachable) as error:
+            await wait_out(error)
+
+
 async def main(options: argparse.Namespace) -> None:
     key = SecretKey.read(options.key)
     if task := asyncio.current_task():  # A service manager's stop is as clean as Ctrl-C.
         signal.signal(signal.SIGTERM, lambda *_: task.get_loop().call_soon_threadsafe(task.cancel))
     async with AsyncClient(options.gateway, key, deployment=options.deployment) as client:
-        market, rounds = await client.market(options.market), 0
+        market, rounds, moved = await client.market(options.market), 0, asyncio.Event()
+        watching = asyncio.create_task(watch_prices(client, moved))
         try:
-            async with aclosing(client.feed("prices")) as prices:
-                async for _ in prices:
+            while rounds != options.rounds:
+                # Updates that came during the last round need only one more.
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(moved.wait(), QUIET_SECONDS_MAX)
+                moved.clear()
+                try:
                     await requote(client, market, options)
-                    if (rounds := rounds + 1) == options.rounds:
-                        return
+                    rounds += 1
+                except (Refused, Unreachable, OutcomeUnknown) as error:
+                    await wait_out(error)
         finally:
+            watching.cancel()
             # If the cancel fails, the switch stays armed, and pulls the quotes.
             await client.order(orders.cancel_all(market))
             await client.dead_mans_switch(None)
@@ -78,6 +117,6 @@ if __name__ == "__main__":
     parser.add_argument("--deployment", help="in place of $TIDEWATER_DEPLOYMENT")
     parser.add_argument("--dollars", type=Decimal, default="1000", help="the size of each quote")
     parser.add_argument("--spread", type=Decimal, default="0.002", help="as a fraction of the mark")
-    parser.add_argument("--rounds", type=int, help="stop after this many price updates")
+    parser.add_argument("--rounds", type=int, help="stop after quoting this many times")
     with suppress(KeyboardInterrupt, asyncio.CancelledError):
         asyncio.run(main(parser.parse_args()))

@@ -8,6 +8,7 @@ import ccxt
 import pytest
 
 from stand_in import clock, page, with_a_market
+from tidewater import models
 from tidewater.ccxt import AsyncTidewater, Tidewater, structures
 from tidewater.ccxt.base import CALLS
 from tidewater.values import microseconds
@@ -91,3 +92,27 @@ def test_a_mark_in_doubt_is_not_dated_now(gateway, is_fresh):
 def test_a_stop_may_slip_as_far_as_a_liquidation(action_of, params, slippage):
     action = action_of("create_order", BTC, "market", "sell", 1, None, params)
     assert action["instructions"][0]["order"]["kind"]["slippage"] == slippage
+
+
+KINDS = [{"type": "market", "slippage": "0.01"}, {"type": "post_only", "price": "99.5"}]
+TRIGGERS = [None, {"type": "stop", "mark": "90"}, {"type": "take_profit", "mark": "110"}]
+DERIVED = ("average", "remaining", "stopPrice", "trades", "fees", "lastTradeTimestamp")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("trigger", TRIGGERS)
+@pytest.mark.parametrize("filled", [0, 1, 3])
+def test_an_order_is_as_ccxt_would_complete_it(kind, trigger, filled):
+    terms = {"market": 0, "side": "buy", "size": "3", "kind": kind, "trigger": trigger}
+    terms |= {"reduce_only": False, "client_id": None}
+    sums = {"filled": filled, "notional": filled * Decimal("99.25")}
+    times = {"placed": 10**15, "updated": 10**15, "partial": False}
+    results = [
+        models.Result(type="placed", order=7, open=3 - filled, **sums),
+        models.Result(type="refused", refusal={"code": "margin_short"}),
+    ]
+    report = models.OrderReport(id=7, order=terms, status="open", fee="0.5", **sums, **times)
+    for made in [structures.order(report), *(structures.placed_order(terms, it) for it in results)]:
+        given = {name: it for name, it in made.items() if name not in DERIVED and it is not None}
+        given["price"] = kind.get("price")
+        assert Tidewater().safe_order(given) == made | {"symbol": None}

@@ -4,6 +4,7 @@ import asyncio
 import csv
 import json
 import os
+import runpy
 import signal
 import subprocess
 import sys
@@ -24,6 +25,7 @@ from tidewater import (
     Refused,
     SecretKey,
     Snapshot,
+    Unreachable,
     orders,
 )
 
@@ -230,6 +232,38 @@ def test_the_market_maker_quotes_both_sides_and_cleans_up(cluster, tmp_path):
         ("sell", "10", "100.11"),
     ]
     assert (client.account().orders, client.account().cancel_at) == ([], None)
+
+
+def test_the_market_maker_quotes_again_after_each_kind_of_passing_trouble(
+    cluster, tmp_path, monkeypatch
+):
+    key, client = cluster.trader(locked=10_000)
+    key.write(tmp_path / "key")
+    signed = {"command": {"request": "0"}}
+    troubles = [Refused({"code": it}, retryable=True) for it in ("overloaded", "deadline_passed")]
+    troubles += [Unreachable("it is down"), OutcomeUnknown(signed, Unreachable("it is down"))]
+    real, quoted = AsyncClient.trade, []
+
+    async def trade(self, *instructions, **options):
+        if len(instructions) > 1:
+            if troubles:
+                raise troubles.pop()
+            quoted.append(len(instructions))
+        return await real(self, *instructions, **options)
+
+    monkeypatch.setattr(AsyncClient, "trade", trade)
+    monkeypatch.setattr(signal, "signal", lambda *_: None)
+    monkeypatch.setattr(
+        sys, "argv", ["", cluster.url, str(tmp_path / "key"), "ETH", "--rounds", "1"]
+    )
+    runpy.run_path(str(ROOT / "python/examples/market_maker.py"), run_name="__main__")
+    assert (troubles, quoted, client.account().orders) == ([], [3], [])
+
+
+def test_the_models_are_generated_from_the_gateways_document(cluster):
+    generate = runpy.run_path(str(ROOT / "python/generate.py"))
+    for name, text in generate["files"](cluster.url).items():
+        assert (generate["PACKAGE"] / name).read_text() == text, "run python/generate.py"
 
 
 def test_an_order_that_meets_a_stale_link_is_retryable(cluster):

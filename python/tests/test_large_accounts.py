@@ -216,10 +216,9 @@ def test_the_command_line_reads_the_whole_account_once(long_reads):
 
 def test_the_keeper_tops_up_and_blames_no_ledger(long_reads):
     complaints, carried = long_reads["keeper"].result()
-    print(complaints, carried)
     assert "silent" not in complaints and "not answer" not in complaints
-    # The liens and claims, which it does need, take 6 MB each time.
-    assert carried < 20 * MB
+    # Renewals and the top-up each need the liens and claims, which take 7 MB.
+    assert carried < 25 * MB
 
 
 @pytest.mark.parametrize("trusts_gateway", [False, True])

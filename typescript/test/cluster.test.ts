@@ -1,7 +1,8 @@
 /** The client against a real cluster. */
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, test } from "node:test";
 import { SCHEMA_FILE, schemaOf } from "../scripts/schema.js";
 import {
@@ -191,4 +192,25 @@ test("real mandates name a new replica, and the old file still serves", async ()
     [4],
   );
   assert.equal((await (await cluster.client()).query(1, { type: "supply" })).value.length, 1);
+});
+
+test("the package installs from a Git address, and the example runs as the docs show it", async () => {
+  const root = join(import.meta.dirname, "../..");
+  const read = (name: string) => readFile(join(root, name), "utf8");
+  const [own, atRoot] = (await Promise.all(["typescript/package.json", "package.json"].map(read)))
+    .map((it) => JSON.parse(it) as Record<string, unknown>)
+    .map(({ name, version, engines, dependencies }) => ({ name, version, engines, dependencies }));
+  assert.deepEqual(atRoot, own);
+
+  const [, example] = /```js\n(.*?)```/s.exec(await read("docs/clients.md"))!;
+  await writeFile(join(cluster.folder, "example.mjs"), example!);
+  const { file } = await cluster.trader();
+  // A repository of the files as they are now, which may not have been committed.
+  const printed = await cluster.shell(`mkdir source && cd source && git init --quiet
+    (cd "${root}" && tar -c package.json typescript/src typescript/*.json) | tar -x
+    git add . && git -c user.name=test -c user.email=test@example.com commit --quiet -m source
+    cd .. && echo {} >package.json && cp "${file}" trader.key
+    npm install --silent --no-audit --no-fund "git+file://$PWD/source"
+    node example.mjs ${cluster.url} "$(tidewater init fingerprint)"`);
+  assert.match(printed, /size: '0.01'/);
 });

@@ -20,10 +20,10 @@ const snapshot = (brief: boolean) =>
   );
 
 if (task === "whole") {
-  let [account, commands]: [Account?, number?] = [];
-  void snapshot(false).then((it) => (account = it));
-  for (commands = 0; !account; commands++) await client.trade([orders.cancel(0)]);
-  console.log(JSON.stringify({ orders: account.orders.length, commands, errors }));
+  let [isRead, commands] = [false, 0];
+  const reading = snapshot(false).finally(() => (isRead = true));
+  for (; !isRead; commands++) await client.trade([orders.cancel(0)]);
+  console.log(JSON.stringify({ orders: (await reading).orders.length, commands, errors }));
 } else {
   const [brief, part, preview, tickers] = await Promise.all([
     snapshot(true),

@@ -3,7 +3,8 @@
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 
-from .models import Model
+from . import schema
+from .bases import Model
 from .values import Json, Number, decimal_text
 
 ITEMS_MAX = 100
@@ -11,112 +12,20 @@ ITEMS_MAX = 100
 TEXT_BYTES_MAX = 160
 """The most UTF-8 bytes in a reference, a destination or the account that a depositor named."""
 
-
-class AssetTerms(Model):
-    asset: int
-    allowance: Decimal
-    minimum: Decimal
-    fee: Decimal
-
-
-class Terms(Model):
-    signers: list[str]
-    threshold: int
-    window: int
-    assets: list[AssetTerms]
-
-
-class Phase(Model):
-    """`open`, or after a restore `unconfirmed`, `reading`, `spending` and then `recovered`."""
-
-    type: str
-
-
-class Progress(Model):
-    phase: Phase
-    restore: int
-    cursor: int
-    mark: str
-    next_slot: int
-    deposits: int
-
-
-class Books(Model):
-    """Nothing is redeemed while `reserve` is under `owed`."""
-
-    asset: int
-    credited: Decimal
-    burned: Decimal
-    parked: Decimal
-    unpaid: Decimal
-    owed: Decimal
-    reserve: Decimal
-    payable: Decimal | None = None
-
-
-class Redemption(Model):
-    id: int
-    owner: str
-    asset: int
-    amount: Decimal
-    to: str
-
-    def to_json(self) -> Json:
-        return self.model_dump(exclude=set(self.model_extra or ())) | {
-            "amount": decimal_text(self.amount)
-        }
-
-
-class Purpose(Model):
-    """`pay` has a `redemption`, `call` has a `call`, and `empty` has neither."""
-
-    type: str
-    redemption: Redemption | None = None
-    call: str | None = None
-
-    def to_json(self) -> Json:
-        paid = {"redemption": self.redemption.to_json()} if self.redemption else {}
-        return self.model_dump(include={"type", "call"}, exclude_none=True) | paid
-
-
-class Endorsement(Model):
-    signer: str
-    signature: str
-
-
-class Slot(Model):
-    slot: int
-    purpose: Purpose
-    endorsements: list[Endorsement]
-
-
-class Gate(Model):
-    terms: Terms
-    progress: Progress
-    books: list[Books]
-    slots: list[Slot]
-    """What the outside is to pay, in order."""
-
-
-class ParkedDeposit(Model):
-    deposit: int
-    asset: int
-    amount: Decimal
-    to: str
-    reference: str
-    cause: str
-
-
-class Debt(Model):
-    owner: str
-    asset: int
-    amount: Decimal
-
-
-class Backlog(Model):
-    queued: list[Redemption]
-    parked: list[ParkedDeposit]
-    debts: list[Debt]
+AssetTerms = schema.GateAsset
+Backlog = schema.GateBacklog
+Books = schema.GateBooks
+Debt = schema.GateDebt
+Endorsement = schema.Endorsement
+Entry = schema.GateEntry
+Gate = schema.GateView
+ParkedDeposit = schema.ParkedDeposit
+Phase = schema.GatePhase
+Progress = schema.GateProgress
+Purpose = schema.SlotPurpose
+Redemption = schema.Redemption
+Slot = schema.GateSlot
+Terms = schema.GateTerms
 
 
 class Redeemed(Model):
@@ -127,19 +36,6 @@ class Redeemed(Model):
 class Attested(Model):
     votes: int
     applied: bool
-
-
-class Entry(Model):
-    """One thing that the gate did. `number` is the deposit's number or the redemption's id."""
-
-    kind: str
-    owner: str | None
-    asset: int
-    amount: Decimal
-    free: Decimal
-    number: int | None
-    slot: int | None
-    reference: str
 
 
 def deposit(asset: int, to: str, amount: Number, reference: str) -> Json:

@@ -10,16 +10,19 @@ from typing import Generic, TypeVar
 
 import aiohttp
 
+from . import schema
 from .encoding import lien_parts
 from .errors import Refused, TidewaterError, Unreachable
 from .models import Collateral, LienWhereabouts, Model, Released, Seizure
 from .transport import Incomplete, read_json
 from .uptime import uptime
-from .values import Json
 
 IN_FLIGHT_MAX = 64
 LEDGER_WAIT_SECONDS = 3.0
 """The longest that one ledger may stay silent in a read of the collateral."""
+
+Calculation = schema.Calculation
+Explanation = schema.Explanation
 NOTHING_TO_DO = ("expiry_not_later", "margin_short", "below_minimum", "unknown_lien")
 """The lien lasts longer already, margin needs it, or a seizure has just emptied it."""
 
@@ -30,24 +33,6 @@ class DebtPaid(Model):
     seizure: Seizure
     owed: Decimal
     """What the account still owes."""
-
-
-class Calculation(Model):
-    what: str
-    working: str
-    result: Decimal
-
-
-class Explanation(Model):
-    """Why a seizure or a breach happened. For a breach, `seizure` is `None`."""
-
-    block: int
-    stamp: int
-    seizure: Seizure | None
-    executed: bool | None
-    figures: Json | None
-    summary: list[str]
-    steps: list[Calculation]
 
 
 @dataclass

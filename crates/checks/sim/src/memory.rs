@@ -97,6 +97,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.read(context, query).within(|it| &mut it.rules)
     }
 
+    fn read_part(&mut self, query: &Query) -> Option<Reading<Self>> {
+        Some(self.rules.read_part(query)?.within(|it| &mut it.rules))
+    }
+
     fn tables(&mut self) -> Vec<Listed<'_>> {
         self.rules.tables()
     }

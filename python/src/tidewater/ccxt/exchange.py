@@ -128,7 +128,7 @@ class Tidewater(MarketData):
         old = client.order_status(**(name := given.order_name(id, params)))
         if (old.order.market, old.order.side) != (market, side):
             raise ccxt.InvalidOrder("tidewater cannot change an order's symbol or side")
-        if type not in (None, structures.order_terms(old.order)["type"]):
+        if type not in (None, structures.order_type(old.order)):
             raise ccxt.InvalidOrder("tidewater cannot change an order's type; place a new one")
         instruction = orders.amend(
             **name,
@@ -328,8 +328,16 @@ class Tidewater(MarketData):
         if "expires_at" in options:
             options["expires_at"] = self.client.venue_stamp(options["expires_at"])
         limit = self._limit(symbol, side, price) if type == "limit" else None
-        size = self.amount_to_precision(symbol, amount)
-        return orders.place(market, side, size, limit, **options)
+        return orders.place(market, side, self._size(symbol, amount), limit, **options)
+
+    def _size(self, symbol: str, amount: float) -> Decimal | str:
+        """CCXT's rounding is slow, and most amounts need none."""
+        if type(amount) in (int, float) and 0 < amount < 1e12:
+            size = Decimal(str(amount))
+            if not size % Decimal(str(self.market(symbol)["precision"]["amount"])):
+                return size
+        rounded: str = self.amount_to_precision(symbol, amount)
+        return rounded
 
     def _trigger(self, symbol: str, side: models.Side, params: Json) -> Json:
         """The options that make an order a stop or a take-profit, and reduce-only."""
@@ -368,13 +376,13 @@ class Tidewater(MarketData):
             raise ccxt.BadRequest(f"tidewater has that order in another market than {symbol}")
 
     def _placed(self, instruction: Json, result: models.Result) -> Json:
-        sent = models.Order.model_validate(instruction["order"])
+        sent = instruction["order"]
         if result.open:
-            self._connection.note(sent.market, result.order, sent.client_id)
-        return self._order(self._in(sent.market, structures.placed_order(sent, result)))
+            self._connection.note(sent["market"], result.order, sent["client_id"])
+        return self._in(sent["market"], structures.placed_order(sent, result))
 
     def _reported(self, report: models.OrderReport) -> Json:
-        return self._order(self._in(report.order.market, structures.order(report)))
+        return self._in(report.order.market, structures.order(report))
 
     def _order(self, fields: Json) -> Json:
         order: Json = self.safe_order(fields)

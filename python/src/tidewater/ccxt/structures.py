@@ -1,4 +1,4 @@
-"""The API's answers in the shape of CCXT's unified structures, before its `safe_` methods.
+"""The API's answers in the shape of CCXT's unified structures, most before its `safe_` methods.
 
 CCXT counts in floats and milliseconds. The exact figures are in each structure's `info`.
 """
@@ -20,6 +20,17 @@ RATE_PERIOD = timedelta(hours=8)
 _STATUSES = {"open": "open", "filled": "closed", "cancelled": "canceled", "unknown": None}
 _TRIGGERS = {"stop": "stopLossPrice", "take_profit": "takeProfitPrice"}
 _TIMES_IN_FORCE = {"limit": "GTC", "post_only": "PO", "immediate_or_cancel": "IOC", "market": "IOC"}
+_BLANK_ORDER = dict.fromkeys(
+    (
+        "id",
+        "timestamp",
+        "datetime",
+        "lastTradeTimestamp",
+        "lastUpdateTimestamp",
+        "fee",
+        *_TRIGGERS.values(),
+    )
+)
 
 
 def number(value: Decimal | None) -> float | None:
@@ -137,51 +148,63 @@ def own_trade(it: models.PastFill) -> Json:
     }
 
 
-def order_terms(it: models.Order) -> Json:
-    mark = it.trigger and str(it.trigger.mark)
-    return {
-        "clientOrderId": it.client_id,
-        "type": "market" if it.kind.type == "market" else "limit",
-        "timeInForce": _TIMES_IN_FORCE.get(it.kind.type),
-        "postOnly": it.kind.type == "post_only",
-        "reduceOnly": it.reduce_only,
-        "side": it.side,
-        "price": it.kind.price and str(it.kind.price),
+def order_type(it: models.Order) -> str:
+    return "market" if it.kind.type == "market" else "limit"
+
+
+def _order(terms: Json, amount: Decimal, filled: Decimal | None, cost: Decimal | None) -> Json:
+    """As `safe_order` would give it, which takes longer than all the rest of placing one."""
+    kind, trigger = terms["kind"], terms.get("trigger")
+    mark = float(trigger["mark"]) if trigger else None
+    average = float(cost / filled) if filled and cost is not None else None
+    fields = {
+        **_BLANK_ORDER,
+        "clientOrderId": terms["client_id"],
+        "type": "market" if kind["type"] == "market" else "limit",
+        "timeInForce": _TIMES_IN_FORCE.get(kind["type"]),
+        "postOnly": kind["type"] == "post_only",
+        "reduceOnly": terms["reduce_only"],
+        "side": terms["side"],
+        "price": float(kind["price"]) if kind.get("price") else average,
         "triggerPrice": mark,
-        **({_TRIGGERS[it.trigger.type]: mark} if it.trigger else {}),
-        "amount": str(it.size),
+        "stopPrice": mark,
+        "amount": float(amount),
+        "filled": number(filled),
+        "remaining": None if filled is None else float(amount - filled),
+        "cost": number(cost),
+        "average": average,
+        "trades": [],
+        "fees": [],
     }
+    if trigger:
+        fields[_TRIGGERS[trigger["type"]]] = mark
+    return fields
 
 
 def order(it: models.OrderReport) -> Json:
+    fields, fee = info(it), {"currency": QUOTE, "cost": float(it.fee)}
     return {
-        **info(it),
+        **_order(fields["info"]["order"], it.order.size, it.filled, it.notional),
+        **fields,
         **when(it.placed),
-        **order_terms(it.order),
         "id": str(it.id),
         "lastUpdateTimestamp": it.updated // 1_000,
         "status": _STATUSES[it.status],
-        "filled": str(it.filled),
-        "cost": str(it.notional),
-        "fee": {"currency": QUOTE, "cost": float(it.fee)},
+        "fee": fee,
+        "fees": [dict(fee)],
     }
 
 
-def placed_order(sent: models.Order, result: models.Result) -> Json:
+def placed_order(sent: Json, result: models.Result) -> Json:
     """What the venue's answer says of a new order. It has no time and no fee."""
-    ended = "closed" if result.filled == sent.size else "canceled"
+    size, filled = Decimal(sent["size"]), result.filled
     if result.refusal:
-        return {**info(result), **order_terms(sent), "status": "rejected"}
-    return {
-        **info(result),
-        **order_terms(sent),
-        "id": str(result.order),
-        "status": "open" if result.open else ended,
-        # The venue cuts a reduce-only order to the position.
-        "amount": str(result.filled + result.open if result.open else sent.size),
-        "filled": str(result.filled),
-        "cost": str(result.notional),
-    }
+        return _order(sent, size, None, None) | info(result) | {"status": "rejected"}
+    # The venue cuts a reduce-only order to the position.
+    fields = _order(sent, filled + result.open if result.open else size, filled, result.notional)
+    fields["status"] = "open" if result.open else "closed" if filled == size else "canceled"
+    fields["id"], fields["info"] = str(result.order), result.model_dump(mode="json")
+    return fields
 
 
 def shows_edit(report: models.OrderReport, edit: Json, result: models.Result) -> bool:
@@ -204,7 +227,7 @@ def edited_order(old: models.OrderReport, edit: Json, result: models.Result) -> 
         **info(result),
         **when(old.placed),
         "clientOrderId": old.order.client_id,
-        "type": order_terms(old.order)["type"],
+        "type": order_type(old.order),
         "side": old.order.side,
         "price": edit["price"],
         "triggerPrice": edit["trigger"],

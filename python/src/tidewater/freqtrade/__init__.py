@@ -3,9 +3,14 @@
 Freqtrade has no plug-ins for exchanges, so this adds the classes before it starts.
 """
 
-import freqtrade.exchange
-import freqtrade.main
-import freqtrade.worker
+try:
+    import freqtrade.exchange
+    import freqtrade.main
+    import freqtrade.worker
+except ModuleNotFoundError as error:
+    if error.name != "freqtrade":
+        raise
+    raise SystemExit("Freqtrade is not installed. Install tidewater-client[freqtrade].") from None
 
 from ..ccxt import register
 from .bot import Bot

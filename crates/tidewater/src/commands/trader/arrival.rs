@@ -37,8 +37,7 @@ pub struct Arrival {
 impl Watch {
     /// For a top-up of `lien`, or for a new lien.
     pub async fn start(trader: &Trader, lien: Option<LienId>) -> Self {
-        let venue = trader.client().venue();
-        let mut feed = venue.feed(Topic::Collateral { account: trader.key() });
+        let mut feed = trader.client().venue().feed(Topic::Collateral { account: trader.key() });
         let starting = async {
             feed.next().await.ok()?;
             match lien {
@@ -46,7 +45,7 @@ impl Watch {
                 None => Some(Start::default()),
             }
         };
-        let start = venue.within(READ_WAIT, starting).await.ok().flatten();
+        let start = timeout(READ_WAIT, starting).await.ok().flatten();
         Self(start.map(|start| (feed, start)))
     }
 
