@@ -42,6 +42,8 @@ BASES = {
     "SlotPurpose": "SentAgain",
 }
 """The classes of `bases.py` that give these their methods."""
+CLASS_OF = {"Anchor": "MarketPrice", "AssetFigures": "AssetPrice", "MarketFigures": "MarketPrice"}
+"""Objects that are read as another, which has some of their fields."""
 TYPES = {"Refusal": "Refusal", "Span": "Span", "Side": "Side", "TransferKind": "Tagged"}
 CLOSED = {"CapKind", "InstructionResult", "OrderStatus", "Stage", "Trigger"}
 """The enums and unions that never grow."""
@@ -63,6 +65,7 @@ DEFAULTS = {
     "InstructionResult.notional": "Decimal(0)",
     "InstructionResult.open": "Decimal(0)",
     "InstructionResult.orders": "0",
+    "NewOrder.reduce_only": "False",
     "ListedMarket.status": '"open"',
     "Listings.terms": "{}",
     "OrderReport.block": "0",
@@ -79,6 +82,8 @@ OPTIONAL = """
 """The fields that the client does without, although today's gateway always sends them."""
 REQUIRED = {"VenueTerms.order_value_min", "VenueTerms.settlement_interval"}
 """The fields that every answer has, although a deployment file may leave them out."""
+DECIMALS = {"Calculation.result"}
+"""The numbers that the document calls plain text."""
 DECIMAL = r"[0-9]+(\.[0-9]{1,"
 HEADER = '''"""{summary}"""
 
@@ -103,7 +108,7 @@ class Module:
         lines = [f"class {name}({base}):", *_docstring(schema), ""]
         for field in sorted(fields.keys() - ({"type"} if self._prefix else set())):
             path = f"{name}.{field}"
-            kind = self._type(fields[field], path in AS_JSON)
+            kind = "Decimal" if path in DECIMALS else self._type(fields[field], path in AS_JSON)
             if path in DEFAULTS:
                 kind += f" = {DEFAULTS[path]}"
             elif path not in REQUIRED and (field not in required or path in OPTIONAL.split()):
@@ -134,7 +139,7 @@ class Module:
 
     def _type(self, schema: Schema, as_json: bool) -> str:
         if "$ref" in schema:
-            name = _name_in(schema)
+            name = CLASS_OF.get(_name_in(schema), _name_in(schema))
             if name in TYPES:
                 return TYPES[name]
             if name in CLASSES.split() and not as_json:

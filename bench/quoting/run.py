@@ -6,6 +6,7 @@
 It needs the Python package with its `ccxt` extra, and `npm ci` in `typescript/`. Each client's
 program quotes LEVELS prices on each side of MARKETS markets, and prints the milliseconds of each of
 ROUNDS. CCXT cancels in a command of its own. They take turns, and this prints each turn's median.
+The client has one core, and the cluster has the others.
 """
 
 import json
@@ -89,7 +90,10 @@ def found(stack: ExitStack, markets: int) -> str:
 def main(markets: int = 200, levels: int = 5) -> None:
     with ExitStack() as stack:
         os.chdir(stack.enter_context(tempfile.TemporaryDirectory()))
+        *others, own = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, others)
         url, file = found(stack, markets), "tidewater-data/deployment.toml"
+        os.sched_setaffinity(0, [own])
         stream = tomllib.loads(Path("tidewater-data/gateway.toml").read_text())["stream"]
         fingerprint = json.loads(run(PROGRAM, "init", "fingerprint", "--json"))["fingerprint"]
         python = sys.executable, ROOT / "bench/quoting/quote.py"

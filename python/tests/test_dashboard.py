@@ -5,14 +5,15 @@ import hashlib
 import os
 import re
 import shutil
+import subprocess
 import time
 from decimal import Decimal
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from conftest import AGED, eventually, patiently, running_cluster
-from tidewater import SecretKey, orders
+from conftest import AGED, PROGRAM, eventually, patiently, running_cluster
+from tidewater import SecretKey, orders, sub_account_key
 
 expect.set_options(timeout=120_000)
 #: How many collateral ledgers run, and how many are gone. Each has one asset.
@@ -259,7 +260,7 @@ def test_a_breach_a_small_price_and_a_gap_are_shown(cluster, page):
     def gap(answer):
         answer["coverage"][0]["gaps"] = [{"after": 10, "through": 2_000}]
 
-    page.route(f"**/accounts/{key.public}", alter(breach))
+    page.route("**/ledgers/0/query", alter(breach))
     page.route("**/history?*", alter(gap))
     show_account(cluster, page, key)
     expect(panel(page, "Margin")).to_contain_text("This account is in breach")
@@ -387,7 +388,10 @@ def test_a_bad_verdict_stays_while_the_next_findings_are_slow(page):
 def test_requests_that_wait_for_the_venue_leave_all_tabs_their_connections(cluster, page):
     key, _ = cluster.trader(locked=100)
     page.goto("about:blank")
-    held, of_venue = [], re.compile(r"/v1/(risk|risk/caps|listings|accounts/\w+)$")
+    held, of_venue = (
+        [],
+        re.compile(r"/v1/(risk|risk/caps|listings|ledgers/0/(query|sub-accounts/\w+))$"),
+    )
     page.context.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
     page.context.route(of_venue, lambda route: held.append(route))
     for address in ("", "risk", key.public):
@@ -614,7 +618,9 @@ def test_the_backing_panel_shows_the_verdict_and_what_is_wrong(cluster, page):
         report["ledgers"][1]["doubt"] = "under_repair"
 
     page.route("**/v1/backing", alter(spoil))
-    expect(backing).to_contain_text(re.compile("unbacked.*<b>one</b> unit.*compared: under repair"))
+    expect(backing).to_contain_text(
+        re.compile("unbacked.*<b>one</b> unit.*compared: its link is being")
+    )
     page.unroute_all(behavior="ignoreErrors")
 
 
@@ -644,3 +650,32 @@ def test_a_kept_statement_is_as_old_as_it_is_on_coming_back(cluster, page):
         notice = is_stale(page, "Proof of backing")
         expect(notice).to_be_visible()
         assert int(re.search(r"\d+", notice.inner_text())[0]) >= 70
+
+
+def test_sub_accounts_options_and_held_units_are_shown(cluster, page):
+    key, client = cluster.trader(free=500, locked=1_000)
+    child = cluster.client(key, account=sub_account_key(key.public, 2, 1))
+    child.wait_for_credit(child.lock("SALT", 500, "24h"))
+    bracket = orders.bracket(take_profit=120, stop_loss=80)
+    patiently(client.order, orders.place(0, "buy", 1, 96, bracket=bracket, group=3))
+
+    def held(answer):
+        seizure = {"id": 9, "lien": "1-1", "asset": 0, "amount": "50", "value": "0"}
+        events = [
+            {"type": "held_settled", "seizure": 9, "asset": 0, "kept": "20", "returned": "30"},
+            {"type": "seizure", "seizure": seizure | {"reason": "held"}},
+        ]
+        answer["items"] = [{"id": -n, "stamp": 1, "event": it} for n, it in enumerate(events)]
+
+    page.route("**/history?*kind=seizure*", alter(held))
+    page.set_viewport_size({"width": 320, "height": 800})
+    show_account(cluster, page, key)
+    expect(panel(page, "Sub-accounts")).to_contain_text("sub-account 2, in market 1")
+    expect(panel(page, "Open orders")).to_contain_text("then stops at $80.00, group 3")
+    expect(panel(page, "Seizures")).to_contain_text("50 SALT, of which 30 came back")
+    cut_off = "all => all.filter(it => it.getBoundingClientRect().right > innerWidth).length"
+    assert page.locator("button, input, a").evaluate_all(cut_off) == 0
+    page.unroute_all(behavior="ignoreErrors")
+    client.order(orders.cancel_all())
+    command = [PROGRAM, "collateral", key.public]
+    assert "its sub-accounts" in subprocess.check_output(command, text=True)

@@ -48,13 +48,7 @@ def test_an_order_is_found_by_either_id_and_its_fills_carry_both(cluster):
 def test_every_event_that_a_feed_can_carry_has_a_type_that_fits_the_schema(cluster):
     with urllib.request.urlopen(cluster.url + "/openapi.json") as answer:
         variants = json.load(answer)["components"]["schemas"]["Event"]["oneOf"]
-    untyped = set()
     for variant in variants:
         [name] = variant["properties"]["type"]["enum"]
-        if kind := getattr(events, to_pascal(name), None):
-            assert kind.model_fields.keys() <= variant["properties"].keys(), name
-        else:
-            untyped.add(name)
-    in_no_feed = "pool operated restored supply_cap outflow_limit grace settlement write_down"
-    assert untyped == {*in_no_feed.split(), "repayment", "correction", "gate_moved"}
+        assert getattr(events, to_pascal(name)).model_fields.keys() == variant["properties"].keys()
     assert events.parse({"type": "newer", "size": "1"}).model_extra == {"size": "1"}

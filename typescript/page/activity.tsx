@@ -1,36 +1,49 @@
-/** The account's positions, open orders and latest fills. */
+/** The account's positions, open orders and latest fills, beside the tabs of its past. */
 
 import { useState } from "preact/hooks";
 import {
-  type MarketId,
   type OpenOptions,
   type OpenOrder,
   type Position,
+  decimal,
+  millionths,
   orders,
 } from "../src/index.js";
 import { isHistoryOnly } from "../src/gateways.js";
 import { randomHex } from "../src/values.js";
 import { Amendment } from "./amendment.js";
 import { useDesk } from "./desk.js";
+import { FinishedOrders } from "./finished-orders.js";
 import * as format from "./format.js";
 import { usePolled } from "./live.js";
-import { describe } from "./outcomes.js";
-import { Choice, Panel, Table } from "./parts.js";
+import { Losses } from "./losses.js";
+import { type Outcome, describe } from "./outcomes.js";
+import { Choice, MarketLink, Panel, Table } from "./parts.js";
 import { SteadyButton } from "./steady-button.js";
 
 const FILLS_MAX = 200;
 
-export function Activity() {
+const TABS = {
+  positions: Positions,
+  orders: Orders,
+  fills: Fills,
+  past: FinishedOrders,
+  losses: Losses,
+};
+export type Tab = keyof typeof TABS;
+
+export function Activity({ tab, setTab }: { tab: Tab; setTab: (tab: Tab) => void }) {
   const { value, trouble } = useDesk().account;
-  const [tab, setTab] = useState<"positions" | "orders" | "fills">("positions");
   const counted = (name: string, list?: unknown[], hasMore?: boolean) =>
     list?.length ? `${name} (${list.length}${hasMore ? "+" : ""})` : name;
   const tabs = {
     positions: counted("Positions", value?.positions),
     orders: counted("Open orders", value?.orders, value?.hasOlderOrders),
     fills: "Fills",
+    past: "Order history",
+    losses: "Seized and closed",
   };
-  const Tab = { positions: Positions, orders: Orders, fills: Fills }[tab];
+  const Shown = TABS[tab];
   return (
     <Panel
       title="Activity"
@@ -38,14 +51,9 @@ export function Activity() {
       trouble={trouble}
       head={<Choice label="Show" options={tabs} value={tab} onChange={setTab} />}
     >
-      <Tab />
+      <Shown />
     </Panel>
   );
-}
-
-function MarketLink({ id }: { id: MarketId }) {
-  const name = useDesk().marketOf(id)?.name ?? `market ${id}`;
-  return <a href={`#${encodeURIComponent(name)}`}>{name}</a>;
 }
 
 /** A button that sends one instruction as the account's agent. */
@@ -56,7 +64,7 @@ function Command({
 }: {
   label: string;
   title: string;
-  run: () => Promise<string>;
+  run: () => Promise<string | Outcome>;
 }) {
   const { sender, approvedUntil } = useDesk();
   return (
@@ -70,13 +78,22 @@ function Command({
 
 function Positions() {
   const { session, account, marketOf } = useDesk();
-  const close = async ({ market, size }: Position) => {
+  const close = async ({ market, size }: Position): Promise<string | Outcome> => {
     const whole = format.unsigned(size);
     const order = orders.market(market, Number(size) < 0 ? "buy" : "sell", whole, {
       reduce_only: true,
       client_id: randomHex(16),
     });
-    return describe(await session.client.order(order), marketOf(market), whole);
+    const result = await session.client.order(order);
+    const text = describe(result, marketOf(market), whole);
+    const left = result.type === "placed" ? millionths(whole) - millionths(result.filled) : 0n;
+    if (!left) return text;
+    // Something else may have closed the rest meanwhile.
+    const held = (await session.client.accountPart().catch(() => undefined))?.positions;
+    const open = held ? held.find((it) => it.market === market)?.size : decimal(left);
+    return open
+      ? { tone: "warn", text: `${text} ${format.amount(format.unsigned(open))} is still open.` }
+      : text;
   };
   return (
     <Table

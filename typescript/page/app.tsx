@@ -1,12 +1,15 @@
 import { useEffect, useState } from "preact/hooks";
-import type { ListedMarket } from "../src/index.js";
-import { Activity } from "./activity.js";
+import type { ListedMarket, Margin as MarginView } from "../src/index.js";
+import { subAccountOf } from "../src/sub-accounts.js";
+import { Activity, type Tab } from "./activity.js";
 import { Book } from "./book.js";
 import { Chart } from "./chart.js";
 import { DeskContext, useDesk, useNewDesk } from "./desk.js";
 import * as format from "./format.js";
 import { Liens } from "./liens.js";
-import { Alerts, Margin } from "./margin.js";
+import { useFeed } from "./live.js";
+import { LossesBanner } from "./losses.js";
+import { Alerts, Margin, isLow, ratioOf } from "./margin.js";
 import { Figures } from "./parts.js";
 import { Notices } from "./notices.js";
 import type { Session } from "./session.js";
@@ -23,9 +26,17 @@ function useHash(): string {
 export function App({ session }: { session: Session }) {
   const [desk, hash] = [useNewDesk(session), useHash()];
   const [picked, setPicked] = useState<{ market: number; price: string }>();
+  useEffect(() => setPicked(undefined), [hash]);
+  const [tab, setTab] = useState<Tab>("positions");
+  const showLosses = () => {
+    setTab("losses");
+    document.querySelector(".activity")?.scrollIntoView({ block: "center" });
+  };
   const markets = desk.listings.value?.markets.filter((it) => it.status !== "delisted");
   const named = (it: ListedMarket) => encodeURIComponent(it.market.name).toLowerCase();
-  const listed = hash ? markets?.find((it) => named(it) === hash.toLowerCase()) : markets?.[0];
+  const isolatedIn = session.account && subAccountOf(session.account)?.market;
+  const usual = markets?.find((it) => it.market.id === isolatedIn) ?? markets?.[0];
+  const listed = hash ? markets?.find((it) => named(it) === hash.toLowerCase()) : usual;
   if (!markets || !listed) {
     const { trouble } = desk.listings;
     // Liens age, and can be renewed, while the venue is down.
@@ -43,7 +54,7 @@ export function App({ session }: { session: Session }) {
           )}
         </p>
         {session.account && (markets ?? trouble) && <Liens />}
-        <Notices sender={desk.sender} />
+        <Notices />
       </DeskContext.Provider>
     );
   }
@@ -53,6 +64,7 @@ export function App({ session }: { session: Session }) {
       <Header markets={markets} listed={listed} />
       <Setup />
       <Alerts />
+      <LossesBanner onShow={showLosses} />
       <main>
         <Chart key={`chart ${market.id}`} market={market} />
         <Book market={market} onPick={(price) => setPicked({ market: market.id, price })} />
@@ -63,7 +75,7 @@ export function App({ session }: { session: Session }) {
         />
         {session.account && (
           <>
-            <Activity />
+            <Activity tab={tab} setTab={setTab} />
             <Liens />
             <Margin />
           </>
@@ -76,7 +88,7 @@ export function App({ session }: { session: Session }) {
         </a>{" "}
         · <a href="licenses.txt">Licences</a>
       </footer>
-      <Notices sender={desk.sender} />
+      <Notices />
     </DeskContext.Provider>
   );
 }
@@ -96,7 +108,13 @@ function NoSuchMarket({ markets }: { markets: ListedMarket[] }) {
 }
 
 function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMarket }) {
-  const { prices, listings } = useDesk();
+  const { session, prices, listings, account } = useDesk();
+  // A hidden tab reads nothing, but its feeds go on.
+  const topic = session.account
+    ? ({ type: "margin", account: session.account } as const)
+    : undefined;
+  const margin = useFeed(session.client, topic, ({ value }) => value as MarginView);
+  const warning = isLow(margin.value, account.value) ? "Low margin! " : "";
   const { market, status, doubt } = listed;
   const mark = format.price(prices.value?.marks.get(market.id), market);
   const isLive = !prices.trouble && !listings.trouble;
@@ -109,7 +127,7 @@ function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMa
         : "live";
   // A title cannot turn grey, so it has the mark only while that is current.
   const isCurrent = isLive && !doubt;
-  const title = `${isCurrent ? `${mark} ` : ""}${market.name} · Tidewater`;
+  const title = `${warning}${isCurrent ? `${mark} ` : ""}${market.name} · Tidewater`;
   useEffect(() => void (document.title = title), [title]);
   return (
     <header class="top">
@@ -131,6 +149,21 @@ function Header({ markets, listed }: { markets: ListedMarket[]; listed: ListedMa
           Mark: <strong class={isLive && doubt ? "stale" : undefined}>{mark}</strong>,
           "Funding, 8 h": format.percent(listed.funding_rate),
           "Open interest": `${format.amount(listed.open_interest)} ${market.name}`,
+          ...(session.account && {
+            "Margin ratio": (
+              <span
+                class={
+                  account.trouble
+                    ? "stale"
+                    : isLow(account.value?.margin, account.value)
+                      ? "warn"
+                      : undefined
+                }
+              >
+                {format.percent(ratioOf(account.value?.margin))}
+              </span>
+            ),
+          }),
         }}
       />
       <span role="status" class={state === "live" ? "badge buy" : "badge warn"}>

@@ -4,6 +4,8 @@ import { createContext } from "preact";
 import { useContext, useState } from "preact/hooks";
 import type {
   Account,
+  AssetId,
+  Keeper,
   Listings,
   Market,
   MarketId,
@@ -12,6 +14,8 @@ import type {
   Whereabouts,
 } from "../src/index.js";
 import { type Live, useFeed, usePolled } from "./live.js";
+import { type Past, readPast } from "./losses.js";
+import { type News, useNews } from "./news.js";
 import { type Sender, useSender } from "./notices.js";
 import type { Session } from "./session.js";
 
@@ -35,11 +39,16 @@ export interface Desk {
   account: Live<Account & { hasOlderOrders: boolean }>;
   readMoreOrders: () => void;
   collateral: Live<Whereabouts>;
+  news: News;
+  past: Live<Past>;
   /** Changes whenever the account may have. */
   revision: number;
   /** When this browser's approval as an agent ends, if it has one. */
   approvedUntil?: Stamp;
   marketOf: (id: MarketId) => Market | undefined;
+  assetName: (id: AssetId) => string;
+  /** The asset's keeper, unless its approval has ended, or signing out has deleted its key. */
+  keeperOf: (asset: AssetId) => Keeper | undefined;
 }
 
 export const DeskContext = createContext<Desk | null>(null);
@@ -50,7 +59,7 @@ export function useDesk(): Desk {
 
 export function useNewDesk(session: Session): Desk {
   const { client, account: owner, agent } = session;
-  const sender = useSender(session);
+  const [sender, news] = [useSender(session), useNews()];
   const listings = usePolled("listings", () => client.listings(), 3_000);
   const prices = useFeed<Prices>(
     client,
@@ -68,8 +77,11 @@ export function useNewDesk(session: Session): Desk {
   const changed = useFeed(
     client,
     owner ? { type: "account", account: owner } : undefined,
-    (_, at) => ({ block: at.number }),
-    (last, _, at) => (last.block = at.number),
+    (_, at) => ({ began: at.number, block: at.number }),
+    (last, event, at) => {
+      last.block = at.number;
+      news.hear(event);
+    },
   );
   const revision = sender.revision + (changed.value?.block ?? 0);
   const [ordersRead, setOrdersRead] = useState(ORDERS_READ);
@@ -91,6 +103,24 @@ export function useNewDesk(session: Session): Desk {
     sender.revision,
     (it) => it.liens.length * LIEN_PAUSE_MS,
   );
+  const past = usePolled(
+    owner,
+    () => readPast(client, owner!),
+    60_000,
+    news.losses + (changed.value?.began ?? 0),
+  );
+  const { asset: founding = [], later } = client.deployment;
+  const assets = listings.value?.assets.map((it) => it.asset) ?? [
+    ...founding,
+    ...(later?.asset ?? []),
+  ];
+  const assetOf = (id: AssetId) => assets.find((it) => it.id === id);
+  const keeperOf = (asset: AssetId) => {
+    const { ledgers, keepers } = collateral.value ?? {};
+    const now = ledgers?.find((it) => it.ledger === assetOf(asset)?.ledger)?.at?.stamp ?? 0;
+    const keeper = keepers?.find((it) => it.asset === asset && it.until > now);
+    return keeper && !session.formerAgents.includes(keeper.key) ? keeper : undefined;
+  };
   const now = prices.value?.stamp ?? 0;
   return {
     session,
@@ -100,8 +130,12 @@ export function useNewDesk(session: Session): Desk {
     account,
     readMoreOrders: () => setOrdersRead(2 * ordersRead),
     collateral,
+    news,
+    past,
     revision,
     approvedUntil: account.value?.agents.find((it) => it.key === agent && it.until > now)?.until,
     marketOf: (id) => listings.value?.markets.find((it) => it.market.id === id)?.market,
+    assetName: (id) => assetOf(id)?.name ?? `asset ${id}`,
+    keeperOf,
   };
 }

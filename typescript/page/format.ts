@@ -11,6 +11,12 @@ function formatter(options: Intl.NumberFormatOptions): (value: Value) => string 
 }
 
 export const amount = formatter({ maximumFractionDigits: 6 });
+/** Of collateral: to two places, or to three digits if that shows more. */
+export const units = formatter({
+  maximumFractionDigits: 2,
+  maximumSignificantDigits: 3,
+  roundingPriority: "morePrecision",
+});
 export const dollars = formatter({ style: "currency", currency: "USD", signDisplay: "negative" });
 export const gain = formatter({ style: "currency", currency: "USD", signDisplay: "exceptZero" });
 export const percent = formatter({ style: "percent", maximumSignificantDigits: 3 });

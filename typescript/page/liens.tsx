@@ -1,6 +1,6 @@
 /** Each lien with its time left, first to expire first. */
 
-import { type AssetId, type LienWhereabouts, microseconds } from "../src/index.js";
+import { type LienWhereabouts, microseconds } from "../src/index.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { Panel, Table } from "./parts.js";
@@ -15,20 +15,8 @@ function Stage({ claim, link_fresh, in_flight }: LienWhereabouts) {
 }
 
 export function Liens() {
-  const { session, sender, collateral, listings } = useDesk();
+  const { session, sender, collateral, assetName: nameOf, keeperOf } = useDesk();
   const { value } = collateral;
-  const { asset: founding = [], later } = session.client.deployment;
-  const assets = listings.value?.assets.map((it) => it.asset) ?? [
-    ...founding,
-    ...(later?.asset ?? []),
-  ];
-  const assetOf = (id: AssetId) => assets.find((it) => it.id === id);
-  const nameOf = (id: AssetId) => assetOf(id)?.name ?? `asset ${id}`;
-  const keeperOf = (asset: AssetId) => {
-    const now = value?.ledgers.find((it) => it.ledger === assetOf(asset)?.ledger)?.at?.stamp ?? 0;
-    const keeper = value?.keepers.find((it) => it.asset === asset && it.until > now);
-    return keeper && !session.formerAgents.includes(keeper.key) ? keeper : undefined;
-  };
   const liens = value?.liens
     .map((it) => ({ ...it, left: Number(microseconds(it.time_left ?? "0s")) }))
     .sort((a, b) => a.left - b.left);
@@ -38,12 +26,17 @@ export function Liens() {
     (it) => (keeperOf(it)?.key ?? session.agent) !== session.agent,
   );
   const silent = value?.ledgers.filter((it) => it.error).map((it) => `${it.name} did not answer`);
+  const free = value?.free
+    .filter((it) => +it.free)
+    .map((it) => `${format.units(it.free)} ${nameOf(it.asset)}`);
 
-  const renewal = ({ id, asset, lien }: LienWhereabouts) => {
+  const renewal = ({ id, asset, lien, left }: LienWhereabouts & { left: number }) => {
     const [keeper, title] = [keeperOf(asset), `Renew lien ${id}`];
     // An asset has one keeper, so approving this browser would stop the other.
     if (keeper && keeper.key !== session.agent)
       return <span class="quiet">Another key is its keeper</span>;
+    if (keeper && left > microseconds(keeper.lien_life_max))
+      return <span class="quiet">It outlasts a renewal</span>;
     const renew = async () => {
       await session.client.extend(id, keeper!.lien_life_max);
       return `It now lasts ${format.duration(keeper!.lien_life_max)}.`;
@@ -65,7 +58,12 @@ export function Liens() {
         whenEmpty={silent?.length ? "Not known" : "No liens"}
         columns={{
           Lien: (it) => it.id,
-          Locked: (it) => `${format.amount(it.lien?.remaining)} ${nameOf(it.asset)}`,
+          Locked: (it) => `${format.units(it.lien?.remaining)} ${nameOf(it.asset)}`,
+          Seized: ({ lien }) => (
+            <span class={Number(lien?.seized) ? "sell" : undefined}>
+              {format.units(lien?.seized)}
+            </span>
+          ),
           Credit: (it) => format.dollars(it.claim?.credit),
           Stage: (it) => (value?.ledgers[0]?.at ? <Stage {...it} /> : format.NONE),
           "Renew within": (it) => format.duration(it.renew_within),
@@ -74,13 +72,18 @@ export function Liens() {
           "": renewal,
         }}
       />
+      {value && (
+        <p class="note">
+          Free funds: {free?.join(", ") || (silent?.length ? "not known" : "none")}
+        </p>
+      )}
       {unkept.length > 0 && !silent?.length && (
         <div class="note">
           <p>
             To renew from here, run this where the owner's key is. It allows renewals and nothing
             else.
           </p>
-          <OwnersCommand line={keeperCommand(session.agent, unkept.map(nameOf))} />
+          <OwnersCommand lines={[keeperCommand(session.agent, unkept.map(nameOf))]} />
         </div>
       )}
       {neglected.length > 0 && (
@@ -89,7 +92,7 @@ export function Liens() {
             Its keeper has not renewed a lien in time. To replace that keeper with this browser, run
             this.
           </p>
-          <OwnersCommand line={keeperCommand(session.agent, neglected.map(nameOf))} />
+          <OwnersCommand lines={[keeperCommand(session.agent, neglected.map(nameOf))]} />
         </div>
       )}
     </Panel>

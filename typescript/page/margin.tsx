@@ -1,15 +1,27 @@
 /** The account's margin, and what needs the trader's attention now. */
 
-import type { Claim, ListedAsset } from "../src/index.js";
+import type { Account, Claim, ListedAsset, Margin as MarginView } from "../src/index.js";
+import { AddMargin } from "./add-margin.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { Figures, Panel } from "./parts.js";
 
+/** The page warns below this many times maintenance margin, unless the account has a margin call. */
+const WARNING_TIMES = 1.5;
+
+export function ratioOf(margin: MarginView | undefined): number | undefined {
+  return margin && (+margin.maintenance ? +margin.maintenance / Math.max(+margin.equity, 0) : 0);
+}
+
+export function isLow(margin: MarginView | undefined, account: Account | undefined): boolean {
+  const times = Number(account?.preferences?.margin_call ?? WARNING_TIMES);
+  return !!margin && +margin.maintenance > 0 && +margin.equity < times * +margin.maintenance;
+}
+
 export function Margin() {
   const { account, listings } = useDesk();
   const margin = account.value?.margin;
-  const ratio =
-    margin && (+margin.maintenance ? +margin.maintenance / Math.max(+margin.equity, 0) : 0);
+  const ratio = ratioOf(margin);
   return (
     <Panel title="Margin" area="margin" trouble={account.trouble}>
       <Figures
@@ -29,6 +41,9 @@ export function Margin() {
         high={0.8}
         optimum={0}
       />
+      <p class="buttons">
+        <AddMargin />
+      </p>
       {margin && +margin.balance < 0 && listings.value && (
         <p class="quiet">
           You owe {format.dollars(format.unsigned(margin.balance))}, which settlement seizes from
@@ -60,12 +75,21 @@ export function Alerts() {
   const short = +account.margin.maintenance - +account.margin.equity;
   return (
     <>
-      {short > 0 && (
-        <p role="alert" class="banner sell">
-          {withheld >= short
-            ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
-            : "Your equity is below maintenance margin. Add collateral, or the account is liquidated."}
-        </p>
+      {(short > 0 || isLow(account.margin, account)) && (
+        <section
+          role="alert"
+          aria-label="Margin warning"
+          class={`banner urgent ${short > 0 ? "sell" : "warn"}`}
+        >
+          <p>
+            {short <= 0
+              ? `Margin is low. The account is liquidated if it loses ${format.dollars(-short)} more.`
+              : withheld >= short
+                ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
+                : "Your equity is below maintenance margin. Add collateral, or the account is liquidated."}
+          </p>
+          <AddMargin />
+        </section>
       )}
       {unheard && (
         <p role="alert" class="banner warn">

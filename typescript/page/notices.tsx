@@ -3,7 +3,9 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { OutcomeUnknown } from "../src/index.js";
 import { sleep } from "../src/time.js";
-import { type Outcome, describeDone, outcomeOf, titleOf } from "./outcomes.js";
+import { useDesk } from "./desk.js";
+import { NewsList } from "./news.js";
+import { type Outcome, describeDone, outcomeOf, titleOf, withMarketNames } from "./outcomes.js";
 import type { Session } from "./session.js";
 
 const SHOWN_MS = 8_000;
@@ -18,7 +20,7 @@ interface Notice extends Outcome {
 
 export interface Sender {
   /** Runs `command`, which returns what to say, unless one of that `title` is under way. */
-  send: (title: string, command: () => Promise<string>) => void;
+  send: (title: string, command: () => Promise<string | Outcome>) => void;
   isBusy: (title: string) => boolean;
   /** Grows whenever a command has ended. */
   revision: number;
@@ -69,7 +71,7 @@ export function useSender({ client, unsettled }: Session): Sender {
     }
   }
 
-  function send(title: string, command: () => Promise<string>) {
+  function send(title: string, command: () => Promise<string | Outcome>) {
     if (busy.has(title)) return;
     busy.add(title);
     redraw({});
@@ -91,20 +93,26 @@ export function useSender({ client, unsettled }: Session): Sender {
   return { send, isBusy, revision, notices: [...notices.values()], dismiss, findOut };
 }
 
-export function Notices({ sender }: { sender: Sender }) {
+export function Notices() {
+  const { sender, marketOf } = useDesk();
   return (
-    <div class="notices" role="log" aria-label="Results">
-      {sender.notices.map((notice) => (
-        <div key={notice.id} class={`notice ${notice.tone}`}>
-          <p>
-            <strong>{notice.title}</strong> {notice.text}
-          </p>
-          {notice.unknown && <button onClick={() => void sender.findOut(notice)}>Find out</button>}
-          <button aria-label="Dismiss" onClick={() => sender.dismiss(notice)}>
-            ×
-          </button>
-        </div>
-      ))}
+    <div class="notices">
+      <div role="log" aria-label="Results">
+        {sender.notices.map((notice) => (
+          <div key={notice.id} class={`notice ${notice.tone}`}>
+            <p>
+              <strong>{notice.title}</strong> {withMarketNames(notice.text, marketOf)}
+            </p>
+            {notice.unknown && (
+              <button onClick={() => void sender.findOut(notice)}>Find out</button>
+            )}
+            <button aria-label="Dismiss" onClick={() => sender.dismiss(notice)}>
+              ×
+            </button>
+          </div>
+        ))}
+      </div>
+      <NewsList />
     </div>
   );
 }

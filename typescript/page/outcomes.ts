@@ -20,9 +20,13 @@ export interface Outcome {
   unknown?: Signed;
 }
 
-export async function outcomeOf(client: Client, command: () => Promise<string>): Promise<Outcome> {
+export async function outcomeOf(
+  client: Client,
+  command: () => Promise<string | Outcome>,
+): Promise<Outcome> {
   try {
-    return { tone: "buy", text: await command() };
+    const said = await command();
+    return typeof said === "string" ? { tone: "buy", text: said } : said;
   } catch (error) {
     if (!(error instanceof OutcomeUnknown))
       return { tone: "sell", text: `Not done: ${messageOf(error)}` };
@@ -75,6 +79,14 @@ async function fromHistory(client: Client, signed: Signed): Promise<Outcome | un
   }
 }
 
+/** A ledger's refusal knows a market only by its number. */
+export function withMarketNames(
+  text: string,
+  marketOf: (id: number) => Market | undefined,
+): string {
+  return text.replace(/\bmarket (\d+)\b/g, (all, id: string) => marketOf(+id)?.name ?? all);
+}
+
 /** What a trader can check a command against. */
 function particulars({ command }: Signed): string {
   const size = orderIn(command.action)?.size;
@@ -89,6 +101,7 @@ function orderIn(action: Action) {
 
 /** Names a command that an earlier page sent. */
 export function titleOf(action: Action, { market = [], later }: Deployment): string {
+  if (action.type === "keep" && action.upkeep.type !== "extend") return "Add margin";
   if (action.type !== "trade") return "Renew a lien";
   const order = orderIn(action);
   if (!order) return action.instructions[0]?.type === "modify" ? "Amend an order" : "Cancel";

@@ -2,6 +2,8 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import type { MarketId } from "../src/index.js";
+import { useDesk } from "./desk.js";
 
 const ROWS_AT_ONCE = 50;
 
@@ -139,6 +141,11 @@ export function Table<Row>({ rows, id, columns, whenEmpty }: TableProps<Row>) {
       )}
     </>
   );
+}
+
+export function MarketLink({ id }: { id: MarketId }) {
+  const name = useDesk().marketOf(id)?.name ?? `market ${id}`;
+  return <a href={`#${encodeURIComponent(name)}`}>{name}</a>;
 }
 
 /** Only a name that is plain goes into a command as it is, since a gateway may have made it up. */

@@ -3,6 +3,7 @@
 import { del, get, update } from "idb-keyval";
 import { Client, SecretKey, publicKey } from "../src/index.js";
 import type { Key } from "../src/index.js";
+import { subAccountOf } from "../src/sub-accounts.js";
 import { Unsettled } from "./unsettled.js";
 
 interface Config {
@@ -23,6 +24,8 @@ export interface Session {
   unsettled: Unsettled;
   /** Shows the account with this key or address. */
   open(name: string): Promise<void>;
+  /** Stops showing the account. The key stays, with whatever accounts have approved it. */
+  leave(): Promise<void>;
   /** Deletes this browser's key. */
   signOut(): Promise<void>;
 }
@@ -61,6 +64,10 @@ export async function openSession(): Promise<Session> {
       await update(accountSlot, () => owner);
       reloadAllTabs();
     },
+    async leave() {
+      await del(accountSlot);
+      reloadAllTabs();
+    },
     async signOut() {
       await update<Key[]>(formerSlot, (known = []) => [...known, key.publicKey]);
       await Promise.all([del(keySlot), del(accountSlot)]);
@@ -69,8 +76,13 @@ export async function openSession(): Promise<Session> {
   };
 }
 
-/** A secret key is 64 hex digits too, and one pasted by mistake would be sent to the gateway. */
+/**
+ * A secret key is 64 hex digits too, and one pasted by mistake would be sent to the gateway. A
+ * sub-account's key shows what it is.
+ */
 async function accountNamed(name: string, agent: Key): Promise<Key> {
+  const digits = name.trim().toLowerCase();
+  if (/^[0-9a-f]{64}$/.test(digits) && subAccountOf(digits)) return digits;
   const [address] = /\btw[0-9a-f]+\b/i.exec(name) ?? [];
   if (!address) {
     throw new Error(

@@ -12,8 +12,9 @@ function agentCommand(key: string): string {
 }
 
 /** With no budget, a keeper can only renew. */
-export function keeperCommand(key: string, assets: string[]): string {
-  return `tidewater keeper approve ${key} ${assets.map((it) => `${shellWord(it)}=0`).join(" ")}`;
+export function keeperCommand(key: string, assets: string[], budget = "0"): string {
+  const budgets = assets.map((it) => `${shellWord(it)}=${shellWord(budget, "AMOUNT")}`);
+  return `tidewater keeper approve ${key} ${budgets.join(" ")}`;
 }
 
 /** What `--sub` calls the open account, if it is a sub-account. */
@@ -25,10 +26,10 @@ function useSubAccountName(): string | undefined {
   return `${shellWord(marketOf(sub.market)?.name ?? "", "MARKET")}:${sub.number}`;
 }
 
-/** A command that the owner runs for the open account. */
-export function OwnersCommand({ line }: { line: string }) {
+/** Commands that the owner runs for the open account. */
+export function OwnersCommand({ lines }: { lines: string[] }) {
   const sub = useSubAccountName();
-  return <Shell lines={[sub ? `${line} --sub ${sub}` : line]} />;
+  return <Shell lines={lines.map((it) => (sub ? `${it} --sub ${sub}` : it))} />;
 }
 
 export function Setup() {
@@ -45,7 +46,7 @@ export function Setup() {
           Run this where the owner's key is. The browser can then place orders, but never move
           funds.
         </p>
-        <OwnersCommand line={agentCommand(session.agent)} />
+        <OwnersCommand lines={[agentCommand(session.agent)]} />
       </div>
     </section>
   );
@@ -63,9 +64,9 @@ function Welcome() {
   // The faucet works only on a local cluster, so on any other the rest is not run.
   const lines = [
     "tidewater keys new",
-    `tidewater faucet ${asset} 10000 && tidewater lock ${asset} 10000 &&`,
+    `tidewater faucet ${asset} 20000 && tidewater lock ${asset} 10000 &&`,
     `${agentCommand(session.agent)} &&`,
-    keeperCommand(session.agent, [asset]),
+    keeperCommand(session.agent, [asset], "10000"),
     "tidewater keys show --json",
   ];
   return (
@@ -104,9 +105,14 @@ function Welcome() {
 }
 
 export function AccountMenu() {
-  const { session, approvedUntil } = useDesk();
+  const { session, approvedUntil, collateral, assetName } = useDesk();
   const sub = useSubAccountName();
   if (!session.account) return null;
+  const kept = collateral.value?.keepers.filter((it) => it.key === session.agent) ?? [];
+  const revocations = [
+    ...(approvedUntil ? [`tidewater agent ${session.agent} --revoke`] : []),
+    ...kept.map((it) => `tidewater keeper revoke ${shellWord(assetName(it.asset))}`),
+  ];
   return (
     <details class="menu">
       <summary aria-label="Account">
@@ -116,15 +122,14 @@ export function AccountMenu() {
         <p>
           Account <code>{session.account}</code>
         </p>
-        {approvedUntil && (
+        {approvedUntil && <p>This browser may trade until {format.dateTime(approvedUntil)}.</p>}
+        {revocations.length > 0 && (
           <>
-            <p>
-              This browser may trade until {format.dateTime(approvedUntil)}. To stop it from
-              elsewhere:
-            </p>
-            <OwnersCommand line={`tidewater agent ${session.agent} --revoke`} />
+            <p>Keep this, to stop it from elsewhere if you lose the device:</p>
+            <OwnersCommand lines={revocations} />
           </>
         )}
+        <button onClick={() => void session.leave()}>Open another account</button>
         <button onClick={() => void session.signOut()}>
           Sign out and delete this browser's key
         </button>

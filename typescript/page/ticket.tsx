@@ -16,7 +16,7 @@ import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { liquidationPriceOnceFilled } from "./liquidation.js";
 import { usePolled } from "./live.js";
-import { describe } from "./outcomes.js";
+import { describe, withMarketNames } from "./outcomes.js";
 import { Choice, Field, Figures, Panel } from "./parts.js";
 
 const TYPES = { market: "Market", limit: "Limit", stop: "Stop", take_profit: "Take profit" };
@@ -232,7 +232,7 @@ function Estimate({
   order?: Order;
   slippage?: string;
 }) {
-  const { session, prices, account, revision } = useDesk();
+  const { session, prices, account, revision, marketOf } = useDesk();
   const source = session.account && JSON.stringify(order);
   const { value: preview, trouble: unread } = usePolled(
     source,
@@ -262,7 +262,7 @@ function Estimate({
     <>
       {refusal && (
         <p role="alert" class="warn">
-          It would be refused: {refusal.message}
+          It would be refused: {withMarketNames(refusal.message ?? "", marketOf)}
         </p>
       )}
       {trouble && <p class="warn">Not current: {trouble}</p>}

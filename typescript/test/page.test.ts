@@ -396,10 +396,14 @@ test("withheld credit is said to hold off liquidation only if it is enough", asy
   const page = await visit(context);
   await signIn(page);
   let amount = "10000";
-  await page.route(/v1\/accounts\/\w+$/, async (route) => {
+  await page.route(/\/query$/, async (route) => {
     const json = (await (await route.fetch()).json()) as { value: Account };
     Object.assign(json.value.margin, { equity: "500", maintenance: "700" });
-    Object.assign(json.value.claims[0]!, { amount, stage: "expiring", credit: "0" });
+    await route.fulfill({ json });
+  });
+  await page.route(/\/collateral$/, async (route) => {
+    const json = (await (await route.fetch()).json()) as Whereabouts;
+    Object.assign(json.liens[0]!.claim!, { amount, stage: "expiring", credit: "0" });
     await route.fulfill({ json });
   });
   await see(page, "still holds off liquidation");
@@ -744,4 +748,159 @@ test("it trades from the trader's own host, and settles an unknown outcome once"
   gateway.process.kill("SIGKILL");
   await see(page.getByRole("status"), "reconnecting");
   for (const name of ["Book", "Margin", "Liens"]) await see(panel(page, name), "Not current");
+});
+
+test("the commands for a lost device stop it from renewing too", async (context) => {
+  const page = await visit(context);
+  const { file, client } = await signIn(page);
+  await cluster.shell(await panel(page, "Liens").locator("pre").innerText(), file);
+  await eventually(() => button(page, "Renew").isEnabled());
+  await client.lock("SALT", "100", "30d");
+  await see(panel(page, "Liens"), "It outlasts a renewal");
+  await see(panel(page, "Liens"), "Free funds: 9,900 SALT");
+
+  await page.locator("summary").click();
+  await cluster.shell(await page.locator("details pre").innerText(), file);
+  assert.deepEqual(
+    [(await client.account()).agents, (await client.collateral()).keepers],
+    [[], []],
+  );
+});
+
+test("a resting order's fill and a stop that finds nothing are told, and kept", async (context) => {
+  const page = await visit(context);
+  const [{ client }, other] = [await signIn(page), await cluster.trader()];
+  const { bids, asks } = await client.book(0, 1);
+  const inside = ((+bids[0]!.price + +asks[0]!.price) / 2).toFixed(0);
+  await client.order(orders.limit(0, "buy", "0.01", inside));
+  await other.client.order(orders.market(0, "sell", "0.01"));
+  await see(panel(page, "News"), /Order filled Bought 0.01 BTC at/);
+
+  const trigger = { type: "stop", mark: "1000000" } as const;
+  await client.order(orders.market(1, "sell", "1", { reduce_only: true, trigger }));
+  await see(panel(page, "News"), /in ETH ended, because there was no position to reduce/);
+  await button(page, "Order history").click();
+  await see(panel(page, "Activity"), "cancelled, because there was no position to reduce");
+  await see(panel(page, "Activity"), /^filled$/);
+});
+
+test("a Close that fills in part says what is still open", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  await client.order(orders.market(0, "buy", "0.05"));
+  await see(panel(page, "Activity"), "Long 0.05");
+  // The page's Close is for the size that it shows, so the account is shown with more than it has.
+  await page.route(/\/query$/, async (route) => {
+    const json = (await (await route.fetch()).json()) as { value: Account };
+    json.value.positions = [
+      { market: 0, size: "0.08", cost: "8000", unrealised: "0", funding: "0" },
+    ];
+    await route.fulfill({ json });
+  });
+  await see(panel(page, "Activity"), "Long 0.08");
+  await button(page, "Close").click();
+  await see(page.locator(".notice.warn"), /Filled 0.05 .* is still open/);
+});
+
+test("a sub-account opens by its key, in its own market, and another opens with the same approval", async (context) => {
+  const page = await visit(context);
+  const { key, file } = await signIn(page);
+  const leave = async () => {
+    await page.locator("summary").click();
+    await button(page, "Open another account").click();
+  };
+  await leave();
+  await cluster.shell("tidewater lock SALT 500 --sub ETH", file);
+  await openAccount(page, await cluster.shell("tidewater sub-account key ETH", file));
+  await see(page, "Let this browser trade");
+  assert.equal(await page.getByRole("combobox", { name: "Market" }).inputValue(), "ETH");
+  await page.getByRole("combobox", { name: "Market" }).selectOption("BTC");
+  await field(page, "Size").fill("0.001");
+  await see(panel(page, "New order"), /It would be refused: .*ETH/);
+
+  await leave();
+  await openAccount(page, await addressOf(key.publicKey));
+  await button(page, "Buy BTC").waitFor();
+});
+
+test("a price that was picked in the book does not come back with its market", async (context) => {
+  const page = await visit(context);
+  await page.getByRole("group", { name: "Bids" }).getByRole("button").first().click();
+  await field(page, "Price").waitFor();
+  for (const name of ["ETH", "BTC"]) {
+    await page.getByRole("combobox", { name: "Market" }).selectOption(name);
+    await see(panel(page, "New order"), name);
+  }
+  await sleep(200);
+  assert.equal(await field(page, "Price").count(), 0);
+});
+
+test("in a crash a phone warns, adds margin within a budget, and accounts for what was taken", async (context) => {
+  const page = await visit(context);
+  await page.setViewportSize({ width: 360, height: 740 });
+  const { client, file } = await signIn(page);
+  const sol = client.market("SOL");
+  const mark = Number((await client.tickers([sol]))[0]!.listed.mark);
+  const fallTo = (share: number) => cluster.run("set-price", "SOL", (share * mark).toFixed(2));
+  await client.order(orders.market(sol, "buy", (90_000 / mark).toFixed(0)));
+  await client.order(orders.limit(0, "buy", "0.001", "50000"));
+  const isInView = async (it: Locator) => {
+    const box = (await it.boundingBox())!;
+    return box.y >= 0 && box.y + box.height <= 740;
+  };
+
+  await panel(page, "Book").scrollIntoViewIfNeeded();
+  await fallTo(0.955);
+  const warning = page.getByRole("alert", { name: "Margin warning" });
+  await see(warning, /Margin is low. The account is liquidated if it loses \$[\d,.]+ more/);
+  assert.ok(await isInView(warning));
+  await eventually(async () => (await page.title()).startsWith("Low margin!"));
+
+  await button(warning, "Add margin").click();
+  const dialog = page.getByRole("dialog");
+  const approval = await dialog.locator("pre").innerText();
+  assert.match(approval, /^tidewater keeper approve \w+ SALT=10000$/);
+  await cluster.shell(approval.replace("10000", "3000"), file);
+  await field(dialog, "Amount").fill("3001");
+  await button(dialog, "Lock").click();
+  await see(dialog, "The most that this browser can add is 3000");
+  await field(dialog, "Amount").fill("3000");
+  await button(dialog, "Lock").click();
+  await see(page.getByRole("log"), "Locked 3,000 SALT");
+  assert.ok((await page.getByRole("log").boundingBox())!.y > 370, "it leaves the mark in view");
+  await warning.waitFor({ state: "hidden" });
+  assert.equal((await client.accountPart()).margin.credit, "12740");
+
+  // What is taken while the page is closed is told at the next visit.
+  const address = page.url();
+  await page.goto("about:blank");
+  await fallTo(0.875);
+  await eventually(async () => {
+    const { positions, margin } = await client.accountPart();
+    return +(positions[0]?.size ?? 0) < 80_000 / mark && +margin.equity > +margin.maintenance;
+  });
+  await page.goto(address);
+  const account = page.getByRole("alert", { name: "Forced by the venue" });
+  await see(
+    account,
+    /Seized: [\d,.]+ SALT. Closed: [\d,.]+ SOL. Orders cancelled: 1. Fees and charges: \$[1-9]/,
+  );
+  await button(account, "See why").click();
+  for (const why of [
+    /Equity of .* was below/,
+    /SALT of lien .*, because equity fell below maintenance margin. It paid \$/,
+    /Sold .* SOL at .*, because equity was below maintenance margin.* That realised -\$/,
+    /buy order in BTC ended, because the account was being liquidated/,
+  ])
+    await see(panel(page, "Activity"), why);
+  await see(page.locator('[data-label="Seized"] .sell'), /^[\d,.]+$/);
+  assert.ok(await page.locator("html").evaluate((it) => it.scrollWidth <= it.clientWidth));
+  if (process.env.SHOTS) await page.screenshot({ path: process.env.SHOTS, fullPage: true });
+  await client.trade([orders.market(sol, "sell", "1000000", { reduce_only: true })]);
+  await button(account, "Got it").click();
+  await page.reload();
+  await see(panel(page, "Liens"), "Free funds: 7,000 SALT");
+  await button(page, "Seized and closed").click();
+  await see(panel(page, "Activity"), /Equity of .* was below/);
+  assert.equal(await account.count(), 0);
 });

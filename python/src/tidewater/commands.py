@@ -4,6 +4,7 @@ A command's deadline counts from the start of the user's call, so whatever that 
 first cannot make the command run late.
 """
 
+import asyncio
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -32,6 +33,8 @@ from .values import Json, microseconds
 
 REPORT_LIFE_MAX = microseconds("2s")
 """A report that has waited longer would replace a newer one, and version 3 would call it new."""
+LONG_TRADE_INSTRUCTIONS = 20
+"""One such trade is signed in each turn of the loop, so that the earlier ones leave meanwhile."""
 FOR_NO_ACCOUNT = ("mint", "attest", "endorse", *REPORT_TYPES)
 
 
@@ -54,6 +57,7 @@ class Commands:
         self.order = CallOrder()
         outbox = partial(Outbox, transport, sockets, signed_results=not trust.trusts_gateway)
         self._outboxes = PerLoop(lambda: defaultdict[int, Outbox](outbox))
+        self._turnstiles = PerLoop(asyncio.Lock)
         self._barriers = PerLoop(lambda: Barriers(transport))
         self._transport, self._directory, self._clocks = transport, directory, clocks
         self._key, self._deadline, self._order_deadline = key, deadline, order_deadline
@@ -95,6 +99,9 @@ class Commands:
             call.opens_risk = _opens_risk(action)
             expires = call.began + self._life_of(action) / 1e6
             await self.order.route(call, ledger, expires)
+            if len(action.get("instructions") or ()) >= LONG_TRADE_INSTRUCTIONS:
+                async with self._turnstiles.get():
+                    await asyncio.sleep(0)
             gateway, asked = self._transport.url, uptime()
             number = call.number if action.get("type") == "trade" else None
             signed = await self._sign(ledger, action, call.began, number)

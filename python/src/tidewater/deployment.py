@@ -2,7 +2,7 @@
 
 import os
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -16,7 +16,6 @@ from .models import Listings, Model
 from .values import Json
 
 Kind = Literal["market", "asset"]
-_KINDS = ("market", "asset")
 
 
 class Name(Model):
@@ -133,17 +132,21 @@ def _read(path: Path) -> Deployment:
         raise ValueError(f"{path} is not a deployment file: {error}") from None
 
 
-def listed_ids(action: Json) -> Iterator[tuple[Kind, int]]:
-    """The markets and assets that an action names, at any depth."""
+def listed_ids(action: Json) -> list[tuple[Kind, int]]:
+    """The markets and assets that an action names, at any depth, with few repeats."""
+    found: list[tuple[Kind, int]] = []
     values: list[Any] = [action]
+    last_market = None
     for value in values:
-        if isinstance(value, list | tuple):
+        if isinstance(value, dict):
+            if (id := value.get("asset")) is not None:
+                found.append(("asset", id if isinstance(id, int) else int(id)))
+            # Nothing that names a market names more inside it, and orders are most of a trade.
+            if (id := value.get("market")) is None:
+                values += value.values()
+            elif id is not last_market:
+                found.append(("market", id if isinstance(id, int) else int(id)))
+                last_market = id
+        elif isinstance(value, (list, tuple)):
             values += value
-        elif isinstance(value, dict):
-            for field, item in value.items():
-                if item is None or (type(item) is str and field not in _KINDS):
-                    continue
-                if field in _KINDS:
-                    yield field, item if isinstance(item, int) else int(item)
-                else:
-                    values.append(item)
+    return found

@@ -1,11 +1,15 @@
 """The bytes that are signed or hashed, computed from their JSON form."""
 
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 
 from .values import Json, microseconds, millionths
 
 Encoder = Callable[[Any], bytes]
+
+ENCODINGS_KEPT = 4_096
+"""For each kind of number."""
 
 
 def _integer(size: int, read: Callable[[Any], int] = int, signed: bool = False) -> Encoder:
@@ -15,7 +19,8 @@ def _integer(size: int, read: Callable[[Any], int] = int, signed: bool = False) 
         except OverflowError:
             raise ValueError(f"{value!r} is out of range") from None
 
-    return encode
+    # A maker's markets, sizes and most of its prices come again and again.
+    return lru_cache(ENCODINGS_KEPT, typed=True)(encode)
 
 
 def _hex(size: int) -> Encoder:
@@ -32,7 +37,7 @@ def _optional(item: Encoder) -> Encoder:
 
 
 def _list(item: Encoder) -> Encoder:
-    return lambda values: _integer(4)(len(values)) + b"".join(map(item, values))
+    return lambda values: _u32(len(values)) + b"".join(map(item, values))
 
 
 def _record(**fields: Encoder) -> Encoder:
@@ -58,7 +63,7 @@ def _choice(**variants: Encoder) -> Encoder:
     return encode
 
 
-_u16, _u64, _key, _id = _integer(2), _integer(8), _hex(32), _hex(16)
+_u16, _u32, _u64, _key, _id = _integer(2), _integer(4), _integer(8), _hex(32), _hex(16)
 _amount = _price = _integer(8, millionths)
 _size = _rate = _integer(8, millionths, signed=True)
 _usd = _integer(16, millionths, signed=True)
@@ -79,7 +84,7 @@ def _lien(lien: str) -> bytes:
 
 
 def _text(text: str) -> bytes:
-    return _integer(4)(len(raw := text.encode())) + raw
+    return _u32(len(raw := text.encode())) + raw
 
 
 def _side(side: str) -> bytes:
@@ -231,7 +236,7 @@ command_id_bytes = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(
 
 def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, receipt: str) -> bytes:
     subject, text = ledger_bytes(deployment, ledger) + command_id_bytes(command), receipt.encode()
-    return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text
+    return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _u32(len(text)) + text
 
 
 def ledger_bytes(deployment: str, ledger: int) -> bytes:

@@ -269,7 +269,7 @@ class Bankruptcy(AccountEvent):
     close at `anchors`. Their trades follow."""
 
     account: str
-    anchors: list[Json]
+    anchors: list[schema.MarketPrice]
     shortfall: Decimal
 
 

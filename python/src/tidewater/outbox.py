@@ -22,6 +22,7 @@ from enum import IntEnum
 from itertools import takewhile
 
 import aiohttp
+from pydantic_core import to_json
 
 from .actions import only_cancels, opens_risk
 from .errors import Closed, Refused, Unreachable, unsent
@@ -281,7 +282,7 @@ class Outbox:
         """
         command = _Command(
             signed,
-            json.dumps(signed, separators=(",", ":")),
+            to_json(signed).decode(),
             asyncio.get_running_loop().create_future(),
             gives_up=uptime() + self._transport.patience,
             expires=expires or uptime() + life,

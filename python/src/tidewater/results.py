@@ -3,6 +3,7 @@
 An unreadable one settles nothing. The command may have run, so its caller must get no other error.
 """
 
+import re
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -24,6 +25,7 @@ Answer = Json | Refused
 """What was done, or the refusal."""
 
 
+_SIZE = re.compile(r"[0-9]{1,20}(\.[0-9]{1,6})?")
 _RESULTS = TypeAdapter(list[Result])
 
 
@@ -101,6 +103,9 @@ def _read(command: Json, done: Json) -> Json:
 
 
 def _check_result(given: Json, result: Result) -> None:
+    is_unfilled = result.type == "placed" and given.get("filled") == given.get("notional") == "0"
+    if is_unfilled and not result.refusal and _SIZE.fullmatch(str(given.get("open"))):
+        return  # As nearly all of a maker's are.
     filled, left = millionths(given.get("filled", "0")), millionths(given.get("open", "0"))
     if (result.type == "refused") != (result.refusal is not None) or filled < 0 or left < 0:
         raise ValueError("it contradicts itself")

@@ -141,7 +141,7 @@ class NewOrder(Model):
     client_id: str | None = None
     kind: OrderKind
     market: int
-    reduce_only: bool | None = None
+    reduce_only: bool = False
     """Never let this order grow or flip the position."""
     side: Side
     size: Decimal
@@ -309,7 +309,7 @@ class Bound(Model):
 class Calculation(Model):
     """One line of arithmetic. `result` is in dollars, unless `what` names units."""
 
-    result: str
+    result: Decimal
     what: str
     working: str
 
@@ -413,11 +413,16 @@ class Explanation(Model):
     """What happened and why, a sentence at a time."""
 
 
+class MarketPrice(Model):
+    market: int
+    price: Decimal
+
+
 class Figures(Model):
     """How an account stood just before a breach or a seizure. Version 1 of the rules recorded none.
     The totals cover the whole account, even where a list is cut short."""
 
-    assets: list[Json]
+    assets: list[AssetPrice]
     cash: Decimal
     cost: Decimal
     """What its positions cost. Shorts count as negative."""
@@ -428,7 +433,7 @@ class Figures(Model):
     """Credit + balance, less unconfirmed seizures on liens that may have expired."""
     funding: Decimal
     """Funding that had accrued to it and was not yet in its cash."""
-    markets: list[Json]
+    markets: list[MarketPrice]
     requirement: Decimal
     """The maintenance margin that its positions needed."""
     unrealised: Decimal
@@ -822,11 +827,6 @@ class MarketDay(Recorded):
     trades: int
     volume: Decimal
     """Contracts traded."""
-
-
-class MarketPrice(Model):
-    market: int
-    price: Decimal
 
 
 class NearBreach(Model):

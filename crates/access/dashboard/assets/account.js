@@ -1,16 +1,19 @@
 // One trader's page, which answers "where is my collateral?".
 
-import { get, names, read } from "./api.js";
+import { ask, get, names, read } from "./api.js";
 import { history, seizures } from "./history.js";
 import { panel } from "./panel.js";
 import {
-  amount, badge, dollars, duration, element, figures, FUND, millionths, note, price, priced, quiet, stack,
-  table, time, warning, words,
+  accountLink, amount, badge, button, dollars, duration, element, figures, FUND, millionths, note, price, priced, quiet,
+  stack, table, time, warning, words,
 } from "./parts.js";
 import { keepers, none, totals, withSilentLedgers } from "./treasury.js";
 
 const STAGE_TONES = { backing: "good", expiring: "warn", lapsed: "bad" };
 const wide = { wide: true };
+/** How many of the newest orders and claims are read, until the reader asks for every order. */
+const NEWEST = 200;
+const ALL = 2 ** 32 - 1;
 
 export function accountPanels(key) {
   if (!/^([0-9a-f]{64}|tw[0-9a-f]{72})$/i.test(key)) {
@@ -18,17 +21,19 @@ export function accountPanels(key) {
   }
   const path = `accounts/${key}`;
   const named = (load, draw) => async (view) => draw(...(await Promise.all([load(), names()])), view);
-  const [account, collateral] = [() => read(path), () => get(`${path}/collateral`)];
+  const account = (limit = NEWEST + 1) => ask({ type: "account_part", account: key, orders: { limit }, claims: { limit: NEWEST } });
+  const collateral = () => get(`${path}/collateral`);
   return [
     panel("Account", () => identity(key, path), wide),
     panel("Margin", named(account, (it, name) => margin(it, name, key)), wide),
     panel("Liens", named(collateral, liens), wide),
     panel("Positions", async () => positions(...(await Promise.all([account(), read("listings")]))), wide),
-    panel("Open orders", named(account, orders), wide),
+    panel("Open orders", (view) => named(() => account(view.hasEveryOrder && ALL), orders)(view), wide),
     panel("Free funds", named(collateral, free)),
     panel("Locked in all", named(collateral, totals)),
     panel("Agents", async () => agents(await account()), wide),
     panel("Keepers", named(collateral, keepers), wide),
+    panel("Sub-accounts", async (view) => subAccounts(key, await collateral(), view), wide),
     panel("Seizures", (view) => seizures(path, view), wide),
     panel("History", (view) => history(path, view), wide),
   ];
@@ -133,11 +138,13 @@ function positions(account, listings) {
 }
 
 function orders(account, name, view) {
+  const options = new Map(account.order_options.map((it) => [it.order, optionWords(it)]));
   const terms = ({ id, order: { kind, reduce_only, trigger } }) => [
     words(kind.type).replace("post only", "post-only"),
     reduce_only && "reduce-only",
     trigger && `${words(trigger.type)} at ${price(trigger.mark)}`,
     account.fired.includes(id) && "fired",
+    ...(options.get(id) ?? []),
   ];
   const lines = table(account.orders, {
     Order: (it) => it.id,
@@ -148,7 +155,29 @@ function orders(account, name, view) {
     Terms: (it) => element("span", { class: "prose" }, terms(it).filter(Boolean).join(", ")),
   }, { view, key: (it) => it.id });
   const when = account.cancel_at && `All but reduce-only stops and take-profits will be cancelled at ${time(account.cancel_at)}.`;
-  return stack(lines, when ? note(when) : "");
+  const hasOlder = !view.hasEveryOrder && account.orders.length > NEWEST;
+  const older = note("These are only the newest. ", button("Read every order", () => view.set({ hasEveryOrder: true })));
+  return stack(lines, hasOlder ? older : "", when ? note(when) : "");
+}
+
+function optionWords({ entry, options: { bracket, trail, expires_at, group } }) {
+  return [
+    entry != null && `closes order ${entry}`,
+    bracket?.take_profit && `then takes profit at ${price(bracket.take_profit)}`,
+    bracket?.stop_loss && `then stops at ${price(bracket.stop_loss)}`,
+    trail && `trails by ${amount(100 * trail)}%`,
+    expires_at && `until ${time(expires_at)}`,
+    group != null && `group ${group}`,
+  ];
+}
+
+/** The first 1,000 on each ledger that has just answered. */
+async function subAccounts(parent, collateral, view) {
+  const answered = collateral.ledgers.filter((it) => it.at);
+  const lists = await Promise.all(answered.map(({ ledger }) => read(`ledgers/${ledger}/sub-accounts/${parent}`)));
+  const columns = { "Sub-account": accountLink, "Key": (it) => element("code", {}, it) };
+  const lines = table([...new Set(lists.flat())].sort(), columns, { view, key: (it) => it, whenEmpty: none(collateral) });
+  return stack(lines, lists.flat().length ? note("What they hold is in none of this page's figures.") : "");
 }
 
 function agents(account) {

@@ -1,26 +1,30 @@
 // Reads the gateway's JSON API.
 
 export const REFRESH_MS = 1500;
-/** Longer than the gateway takes to answer without a ledger that is silent. */
+/** Longer than the gateway takes to answer without a ledger that is silent. A long answer has it for each part. */
 const TIMEOUT_MS = 7000;
 
 /** The paths that wait for as long as a ledger is silent, by what they wait for. */
-const QUEUES = { "risk": "venue", "risk/caps": "venue", "listings": "venue", "risk/accounts": "copy" };
+const QUEUES = { "risk": "venue", "risk/caps": "venue", "listings": "venue", "ledgers/0/query": "venue", "risk/accounts": "copy" };
 
 const recent = new Map();
 /** How many milliseconds the gateway's clock was ahead of this one at its last answer. */
 let gatewayLead = 0;
 
-/** The JSON at `path`. Panels that ask for the same path in one round share the request. */
-export function get(path, timeout = TIMEOUT_MS) {
-  if (!recent.has(path)) {
-    const request = fetchJson(path, AbortSignal.timeout(timeout));
-    const forget = () => setTimeout(() => recent.delete(path), REFRESH_MS / 2);
+/** The JSON at `path`, to which any `body` is posted. Panels that ask the same in one round share the request. */
+export function get(path, timeout = TIMEOUT_MS, body = undefined) {
+  const name = path + (body ?? "");
+  if (!recent.has(name)) {
+    const request = fetchJson(path, timeout, body);
+    const forget = () => setTimeout(() => recent.delete(name), REFRESH_MS / 2);
     request.then(forget, forget);
-    recent.set(path, request);
+    recent.set(name, request);
   }
-  return recent.get(path);
+  return recent.get(name);
 }
+
+/** The venue's answer to a query that has no route of its own. */
+export const ask = async (query) => (await get("ledgers/0/query", TIMEOUT_MS, JSON.stringify(query))).value;
 
 /** A ledger's answer to a query. */
 export const read = async (path, timeout) => (await get(path, timeout)).value;
@@ -33,18 +37,28 @@ export const ageAtGateway = (stamp) => Date.now() + gatewayLead - stamp / 1000;
  * for the same reason take turns, and leave the other connections free.
  */
 function inTurn(path, signal, send) {
-  const queue = /^accounts\/\w+$/.test(path) ? "venue" : QUEUES[path] ?? path.match(/^ledgers\/\d+/)?.[0];
+  const queue = path.startsWith("ledgers/0/sub-accounts") ? "venue" : QUEUES[path] ?? path.match(/^ledgers\/\d+/)?.[0];
   return queue && navigator.locks ? navigator.locks.request(queue, { signal }, send) : send();
 }
 
-async function fetchJson(path, signal) {
-  const send = () => fetch(`v1/${path}`, { signal, cache: "no-store" });
+async function fetchJson(path, timeout, sent) {
+  const stop = new AbortController();
+  const { signal } = stop;
+  let limit;
+  const restartLimit = () => {
+    const own = (limit = AbortSignal.timeout(timeout));
+    own.onabort = () => limit === own && stop.abort();
+  };
+  restartLimit();
+  const posted = sent && { method: "POST", body: sent, headers: { "content-type": "application/json" } };
+  const send = () => fetch(`v1/${path}`, { signal, cache: "no-store", ...posted });
   const response = await inTurn(path, signal, send).catch(() => {
     throw new Error(signal.aborted ? "no answer in time" : "the gateway cannot be reached");
   });
   const lead = Date.parse(response.headers.get("date")) - Date.now();
   if (!Number.isNaN(lead)) gatewayLead = lead;
-  const body = await response.json().catch(() => null);
+  const parts = new TransformStream({ transform: (part, out) => (restartLimit(), out.enqueue(part)) });
+  const body = await new Response(response.body?.pipeThrough(parts)).json().catch(() => null);
   if (!response.ok || !body) throw new Error(body?.error?.message ?? `HTTP ${response.status}`);
   return body;
 }

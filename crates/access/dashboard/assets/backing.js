@@ -4,6 +4,16 @@ import { get } from "./api.js";
 import { badge, dollars, element, note, stack, table, time, total, warning, words } from "./parts.js";
 
 const TONES = { backed: "good", deficit: "warn", unproven: "warn", unbacked: "bad" };
+const DOUBTS = {
+  missing: "the statement has no state of it",
+  not_in_file: "the deployment file does not list it",
+  frozen: "its link is frozen, so its liens and their claims may have parted",
+  under_repair: "its link is being repaired",
+  out_of_order: "its states do not bracket the venue's",
+  far_apart: "it is over a seizure window past the venue's bound on its height",
+  ageing: "the venue is still taking credit off its lapsed claims",
+  keys_unconfirmed: "no linked ledger has recent news of it, so its keys may have been retired",
+};
 /** A statement waits 6 s for a silent ledger, and then leaves it out. */
 const STATEMENT_WAIT_MS = 15_000;
 
@@ -21,7 +31,7 @@ export async function backing(view) {
   if (failure) throw failure;
   const { verdict, as_of, ledgers, assets, problems } = latest;
   view.asOf(as_of, "no newer statement has been made");
-  const doubts = ledgers.filter((it) => it.doubt).map((it) => `${it.name} was not compared: ${words(it.doubt)}`);
+  const doubts = ledgers.filter((it) => it.doubt).map((it) => `${it.name} was not compared: ${DOUBTS[it.doubt] ?? words(it.doubt)}`);
   return stack(
     element("p", {}, badge(verdict, TONES[verdict]), ` as of ${time(as_of)}`),
     ...[...problems, ...doubts].map(warning),

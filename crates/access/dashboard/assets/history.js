@@ -94,6 +94,8 @@ export async function seizures(path, view) {
   const results = (view.results ??= new Map());
   for (const entry of page.items) if (entry.event.executed === false) results.set(entry.id, entry);
   const late = [...results.values()].filter((it) => !it.undone).map((it) => it.event.seizure.id);
+  const settled = (view.settled ??= new Map());
+  for (const { event, undone } of page.items) if (event.type === "held_settled" && !undone) settled.set(event.seizure, event);
   const rows = page.items.filter((it) => it.event.type === "seizure").map((entry) => {
     const cancelled = entry.undone ? "undone" : late.includes(entry.event.seizure.id) && "reversed";
     return { ...entry.event.seizure, ...seizureTerms(entry.event), entry, cancelled };
@@ -104,12 +106,13 @@ export async function seizures(path, view) {
     await view.set({ why: isOpen(it) ? undefined : it.id });
     document.querySelector("tr.under")?.scrollIntoView({ block: "nearest" });
   };
+  const sentBack = ({ id }) => (settled.has(id) ? `, of which ${amount(settled.get(id).returned)} came back` : "");
   const counted = rows.filter((it) => !it.cancelled);
   const paid = decimal(counted.reduce((all, it) => all + millionths(it.value), 0n));
   const lines = table(rows, {
     "Time": (it) => time(it.entry.stamp),
     "Lien": (it) => it.lien,
-    "Taken": (it) => `${amount(it.amount)} ${page.name.asset(it.asset)}`,
+    "Taken": (it) => `${amount(it.amount)} ${page.name.asset(it.asset)}${sentBack(it)}`,
     "Price": (it) => price(it.at),
     "Conversion fee": (it) => dollars(it.fee),
     "Debt paid": (it) => dollars(it.value),

@@ -90,8 +90,15 @@ export const duration = (text) => text?.split(" ").slice(0, 2).join(" ");
 /** The insurance fund's account, for which nobody can sign. */
 export const FUND = "02".padEnd(64, "0");
 
+/** A sub-account's key starts as its parent's does, and then shows its number and any market. */
+function shortName(key) {
+  const [, number, market] = /^.{40}737562616363(.{4})(.{4})/.exec(key) ?? [];
+  const isolated = market === "ffff" ? "" : `, in market ${parseInt(market, 16)}`;
+  return `${key.slice(0, 10)}…${number ? ` sub-account ${parseInt(number, 16)}${isolated}` : ""}`;
+}
+
 export const accountLink = (key) =>
-  element("a", { href: `#${key}`, title: key }, key === FUND ? "Insurance fund" : element("code", {}, `${key.slice(0, 10)}…`));
+  element("a", { href: `#${key}`, title: key }, key === FUND ? "Insurance fund" : element("code", {}, shortName(key)));
 
 /** A price, and why nothing can trade at it if that is so. */
 export function priced(value, doubt) {

@@ -2,9 +2,10 @@
 
 import heapq
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from decimal import Decimal
+from functools import cache, partial
 from itertools import chain
 from operator import attrgetter
 from typing import Any
@@ -99,16 +100,17 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> Json:
         call, client = self._call(), self._signer()
-        instruction = self._placing(symbol, type, side, amount, price, params)
-        return self._placed(instruction, client.order(instruction, call=call))
+        instruction = self._placing(self._market_id, symbol, type, side, amount, price, params)
+        return self._placed(self._symbol_of, instruction, client.order(instruction, call=call))
 
     @translated
     def create_orders(self, orders: list[Json], params: Json | None = None) -> list[Json]:
         """Up to 100 in one command. One that is refused has the status `rejected`."""
         given.refuse(params)
         call, client = self._call(), self._signer()
-        instructions = [self._placing(**order) for order in orders]
-        return list(map(self._placed, instructions, client.trade(*instructions, call=call)))
+        id_of, placed = cache(self._market_id), partial(self._placed, cache(self._symbol_of))
+        instructions = [self._placing(id_of, **order) for order in orders]
+        return list(map(placed, instructions, client.trade(*instructions, call=call)))
 
     @translated
     def edit_order(
@@ -305,6 +307,7 @@ class Tidewater(MarketData):
 
     def _placing(
         self,
+        id_of: Callable[[str], int],
         symbol: str,
         type: str,
         side: models.Side,
@@ -312,19 +315,21 @@ class Tidewater(MarketData):
         price: float | None = None,
         params: Json | None = None,
     ) -> Json:
-        market = self._market_id(symbol)
+        market = id_of(symbol)
         if type not in ("limit", "market") or side not in ("buy", "sell"):
             raise ccxt.InvalidOrder("tidewater takes limit and market orders, to buy or to sell")
         if type == "limit" and price is None:
             raise ccxt.ArgumentsRequired("tidewater needs a price for a limit order")
-        with given.reading(params) as left:
-            options: dict[str, Any] = {
-                "kind": given.kind(left),
+        left = given.to_read(params)
+        options: dict[str, Any] = {"kind": given.kind(left)}
+        if left:
+            options |= {
                 **given.order_options(left),
                 "client_id": given.client_id(left),
                 "slippage": self.number_to_string(left.pop("slippage", None)),
                 **self._trigger(symbol, side, left),
             }
+            given.refuse(left)
         if "expires_at" in options:
             options["expires_at"] = self.client.venue_stamp(options["expires_at"])
         limit = self._limit(symbol, side, price) if type == "limit" else None
@@ -375,11 +380,13 @@ class Tidewater(MarketData):
         if self._optional_id(symbol) not in (None, order.market):
             raise ccxt.BadRequest(f"tidewater has that order in another market than {symbol}")
 
-    def _placed(self, instruction: Json, result: models.Result) -> Json:
+    def _placed(
+        self, symbol_of: Callable[[int], str], instruction: Json, result: models.Result
+    ) -> Json:
         sent = instruction["order"]
         if result.open:
             self._connection.note(sent["market"], result.order, sent["client_id"])
-        return self._in(sent["market"], structures.placed_order(sent, result))
+        return structures.placed_order(sent, result) | {"symbol": symbol_of(sent["market"])}
 
     def _reported(self, report: models.OrderReport) -> Json:
         return self._in(report.order.market, structures.order(report))

@@ -17,18 +17,21 @@ _SINCE_MIN = 10**12
 _KINDS = {"GTC": "limit", "GTD": "limit", "IOC": "immediate_or_cancel", "PO": "post_only"}
 
 
+def to_read(params: Json | None) -> Json:
+    """A copy to `pop` from."""
+    return {name: value for name, value in (params or {}).items() if value is not None}
+
+
 @contextmanager
 def reading(params: Json | None) -> Iterator[Json]:
-    """A copy to `pop` from. Whatever is left in it at the end is refused."""
-    left = {name: value for name, value in (params or {}).items() if value is not None}
-    yield left
-    if left:
-        raise ccxt.NotSupported(f"tidewater does not take {', '.join(left)} in this call")
+    """Gives `to_read`, and refuses whatever is left in it at the end."""
+    yield (left := to_read(params))
+    refuse(left)
 
 
 def refuse(params: Json | None) -> None:
-    with reading(params):
-        pass
+    if left := to_read(params):
+        raise ccxt.NotSupported(f"tidewater does not take {', '.join(left)} in this call")
 
 
 def client_id(params: Json) -> int | None:

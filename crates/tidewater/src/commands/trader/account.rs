@@ -76,11 +76,27 @@ impl Collateral {
         let key = self.signer.account_or_own(self.account)?;
         let client = self.signer.target.connect()?;
         let all = client::whereabouts(&client, key, READ_WAIT);
-        let (labels, all, lanes) = tokio::join!(Labels::read(&client), all, stuck::survey(&client));
+        let (labels, all, lanes, family) = tokio::join!(
+            Labels::read(&client),
+            all,
+            stuck::survey(&client),
+            family_note(&client, key)
+        );
         let text =
             show::whereabouts(&all, &labels, if self.all { usize::MAX } else { LIENS_SHOWN });
-        output.show(&all, text + &stuck::advice(&client, &all, &lanes))?;
+        output.show(&all, text + family + &stuck::advice(&client, &all, &lanes))?;
         require_answers(&all.ledgers)
+    }
+}
+
+/// Says so if the venue knows of sub-accounts, whose collateral is not their parent's.
+async fn family_note(client: &client::Client, parent: Key) -> &'static str {
+    let venue = client.venue();
+    match venue.within(READ_WAIT, venue.sub_accounts(parent, None)).await {
+        Ok(Ok(listed)) if !listed.value.is_empty() => {
+            "\n\nThis leaves out its sub-accounts, which `tidewater sub-account list` shows."
+        }
+        _ => "",
     }
 }
 
