@@ -107,9 +107,9 @@ export function happeningOf(event: Event, { marketOf, assetName }: Names): Happe
       return event.change === "lapsed" && +event.amount ? forced("Lien lapsed", text) : undefined;
     }
     case "cash": {
-      const text = `${format.dollars(-event.change)} of your gains went to cover the venue's deficit.`;
+      const text = `${format.dollars(-Number(event.change))} of your gains went to cover the venue's deficit.`;
       const isTaken = event.reason.type === "write_down" && +event.change < 0;
-      return isTaken ? forced("Written down", text, -event.change) : undefined;
+      return isTaken ? forced("Written down", text, -Number(event.change)) : undefined;
     }
     case "fill": {
       const { kind, size, market, price, realised, fee } = event.fill;

@@ -874,6 +874,11 @@ test("in a crash a phone warns, adds margin within a budget, and accounts for wh
   // What is taken while the page is closed is told at the next visit.
   const address = page.url();
   await page.goto("about:blank");
+  // Without a bid the fund would take the position over, for no fee.
+  const { client: bidder } = await cluster.trader();
+  await bidder.order(
+    orders.limit(sol, "buy", (90_000 / mark).toFixed(0), (0.875 * mark).toFixed(0)),
+  );
   await fallTo(0.875);
   await eventually(async () => {
     const { positions, margin } = await client.accountPart();
@@ -895,7 +900,6 @@ test("in a crash a phone warns, adds margin within a budget, and accounts for wh
     await see(panel(page, "Activity"), why);
   await see(page.locator('[data-label="Seized"] .sell'), /^[\d,.]+$/);
   assert.ok(await page.locator("html").evaluate((it) => it.scrollWidth <= it.clientWidth));
-  if (process.env.SHOTS) await page.screenshot({ path: process.env.SHOTS, fullPage: true });
   await client.trade([orders.market(sol, "sell", "1000000", { reduce_only: true })]);
   await button(account, "Got it").click();
   await page.reload();
