@@ -141,6 +141,9 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Why everything ran late through gateways](rereading-the-listings.md)
 - [CCXT's watch calls, mark candles and Freqtrade](ccxt-and-freqtrade.md)
 - [The TypeScript client and the trading page](typescript-and-the-page.md)
+- [The page in a crash](the-page-in-a-crash.md)
+- [Large accounts and far gateways](large-accounts.md)
+- [How fast each client replaces quotes](quoting-speed.md)
 
 ## The history
 

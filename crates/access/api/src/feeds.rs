@@ -255,7 +255,7 @@ impl Socket {
                     && step.is_snapshot()
                     && step.bytes() > SHORT_SNAPSHOT_BYTES_MAX =>
             {
-                let notice = FeedMessage::LongSnapshot { id, place: step.place(sequence) };
+                let notice = FeedMessage::LongSnapshot { id, place: step.place(*sequence) };
                 return self.socket.feed(Message::text(json(&notice))).await;
             }
             Ok(Item::Step((sequence, step))) => {
