@@ -4748,7 +4748,7 @@ export interface components {
          * @enum {string}
          */
         ReturnCause: "supply_cap" | "unlisted_asset" | "too_many_claims" | "too_small";
-        /** @description Names an order: by its digest in version 4, and by its secret in version 5. */
+        /** @description Names an order: by its secret in version 5, and otherwise by its digest. */
         Revocation: {
             deadline: components["schemas"]["Stamp"];
             digest: components["schemas"]["DigestPrefix"];

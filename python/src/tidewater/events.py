@@ -371,3 +371,12 @@ class GateMoved(Event):
     """Collateral ledger: a report, a restore or the operators have left its gate here."""
 
     progress: schema.GateProgress
+
+
+class PriceHeldBack(Event):
+    """Venue: while a price stays `old` or `halted`, its reporters' median is now held back at
+    `reported`, or no longer is. It counts as a `suspect` doubt's price does, until the next of
+    either or the doubt's end."""
+
+    of: schema.Priced
+    reported: Decimal | None = None
