@@ -72,8 +72,8 @@ const QUANTITY_HEADINGS: [&str; 30] = [
     "dividend",
     "interest",
 ];
-/// The same as single letters: a bar's prices, its volume and its number of trades.
-const QUANTITY_LETTERS: [&str; 6] = ["o", "h", "l", "c", "v", "n"];
+/// The same as single letters: a bar's prices, its volume, its number of trades and its end.
+const QUANTITY_LETTERS: [&str; 7] = ["o", "h", "l", "c", "v", "n", "t"];
 /// Words that name no market, under any heading.
 const HARMLESS_WORDS: [&str; 8] = ["buy", "sell", "bid", "ask", "true", "false", "yes", "no"];
 
