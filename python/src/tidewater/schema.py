@@ -364,6 +364,7 @@ class Difference(Model):
 class Doubt(Model):
     """Why nothing fills, is seized or is paid out at a price."""
 
+    backed: Decimal | None = None
     reported: Decimal | None = None
     type: str
 

@@ -31,6 +31,7 @@ mod sessions;
 mod shards;
 pub mod stored;
 mod tickers;
+mod time;
 mod totals;
 mod versions;
 

@@ -80,6 +80,10 @@ pub enum Query {
     Gate,
     /// Collateral ledger, from version 6: what waits at its gate, or only what names `owner`.
     GateBacklog { owner: Option<Key> },
+    /// Venue, from version 6: the assets whose ledgers have said that their reserves are short.
+    ShortReserves,
+    /// Either ledger, from version 6: the two checkpoints of `peer` whose conflict froze the link, if one did.
+    Conflict { peer: LedgerId },
     /// Venue: an account with only some of its orders and claims, and by default with none.
     AccountPart {
         account: Key,
@@ -142,6 +146,8 @@ pub enum View {
     Unreturned(Vec<Unreturned>),
     Gate(Option<Box<GateView>>),
     GateBacklog(GateBacklog),
+    ShortReserves(Vec<ShortReserve>),
+    Conflict(Option<Box<Conflict>>),
     Tickers(Vec<Ticker>),
 }
 
