@@ -49,7 +49,8 @@ test("a gateway is kept when its leader signs that it shed an order", async (con
   const [first, second] = [new StandIn(), new StandIn()];
   first.answer = () => "signed revoked";
   const client = await first.client(context, {}, [await second.start(context)]);
-  for (const _ of [1, 2]) await assert.rejects(client.order(ORDER), { code: "overloaded" });
+  for (let count = 0; count < 2; count++)
+    await assert.rejects(client.order(ORDER), { code: "overloaded" });
   assert.deepEqual([first.commands.length, second.commands.length], [2, 0]);
 });
 
