@@ -2,7 +2,7 @@
 
 import os
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -59,9 +59,6 @@ class Deployment(Names):
 
     def names(self, kind: Kind) -> list[Name]:
         return [*getattr(self, kind), *getattr(self.later, kind)]
-
-    def is_founding(self, kind: Kind, id: int) -> bool:
-        return any(it.id == id for it in getattr(self, kind))
 
     def find(self, kind: Kind, name: str | int) -> Name | None:
         return next((it for it in self.names(kind) if is_called(it.id, it.name, name)), None)
@@ -135,13 +132,21 @@ def _read(path: Path) -> Deployment:
         raise ValueError(f"{path} is not a deployment file: {error}") from None
 
 
-def listed_ids(value: Any) -> Iterator[tuple[Kind, int]]:
-    if isinstance(value, list | tuple):
-        for item in value:
-            yield from listed_ids(item)
-    elif isinstance(value, dict):
-        for field, item in value.items():
-            if field in ("market", "asset") and item is not None:
-                yield field, item if isinstance(item, int) else int(item)
-            else:
-                yield from listed_ids(item)
+def listed_ids(action: Json) -> list[tuple[Kind, int]]:
+    """The markets and assets that an action names, at any depth, with few repeats."""
+    found: list[tuple[Kind, int]] = []
+    values: list[Any] = [action]
+    last_market = None
+    for value in values:
+        if isinstance(value, dict):
+            if (id := value.get("asset")) is not None:
+                found.append(("asset", id if isinstance(id, int) else int(id)))
+            # Nothing that names a market names more inside it, and orders are most of a trade.
+            if (id := value.get("market")) is None:
+                values += value.values()
+            elif id is not last_market:
+                found.append(("market", id if isinstance(id, int) else int(id)))
+                last_market = id
+        elif isinstance(value, (list, tuple)):
+            values += value
+    return found

@@ -1,11 +1,15 @@
 """The bytes that are signed or hashed, computed from their JSON form."""
 
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 
 from .values import Json, microseconds, millionths
 
 Encoder = Callable[[Any], bytes]
+
+ENCODINGS_KEPT = 4_096
+"""For each kind of number."""
 
 
 def _integer(size: int, read: Callable[[Any], int] = int, signed: bool = False) -> Encoder:
@@ -15,7 +19,8 @@ def _integer(size: int, read: Callable[[Any], int] = int, signed: bool = False) 
         except OverflowError:
             raise ValueError(f"{value!r} is out of range") from None
 
-    return encode
+    # A maker's markets, sizes and most of its prices come again and again.
+    return lru_cache(ENCODINGS_KEPT, typed=True)(encode)
 
 
 def _hex(size: int) -> Encoder:
@@ -32,11 +37,19 @@ def _optional(item: Encoder) -> Encoder:
 
 
 def _list(item: Encoder) -> Encoder:
-    return lambda values: _integer(4)(len(values)) + b"".join(map(item, values))
+    return lambda values: _u32(len(values)) + b"".join(map(item, values))
 
 
 def _record(**fields: Encoder) -> Encoder:
-    return lambda value: b"".join(encode(value.get(name)) for name, encode in fields.items())
+    pairs = tuple(fields.items())
+
+    def encode_all(value: Json) -> bytes:
+        encoded = b""
+        for name, encode in pairs:
+            encoded += encode(value.get(name))
+        return encoded
+
+    return encode_all
 
 
 def _choice(**variants: Encoder) -> Encoder:
@@ -50,7 +63,7 @@ def _choice(**variants: Encoder) -> Encoder:
     return encode
 
 
-_u16, _u64, _key, _id = _integer(2), _integer(8), _hex(32), _hex(16)
+_u16, _u32, _u64, _key, _id = _integer(2), _integer(4), _integer(8), _hex(32), _hex(16)
 _amount = _price = _integer(8, millionths)
 _size = _rate = _integer(8, millionths, signed=True)
 _usd = _integer(16, millionths, signed=True)
@@ -71,13 +84,13 @@ def _lien(lien: str) -> bytes:
 
 
 def _text(text: str) -> bytes:
-    return _integer(4)(len(raw := text.encode())) + raw
+    return _u32(len(raw := text.encode())) + raw
 
 
 def _side(side: str) -> bytes:
     if side not in ("buy", "sell"):
         raise ValueError(f"the side must be 'buy' or 'sell', not {side!r}")
-    return bytes([side == "sell"])
+    return b"\1" if side == "sell" else b"\0"
 
 
 def _operators_only(_: Json) -> bytes:
@@ -205,7 +218,17 @@ _header = _record(deployment=_id, ledger=_u16, signer=_key, request=_id, deadlin
 
 
 def signing_bytes(command: Json) -> bytes:
+    if isinstance(command, EncodedCommand):
+        return command.encoded
     return b"tidewater/command/1\0" + _header(command) + _action(command["action"])
+
+
+class EncodedCommand(Json):
+    """A command that nobody will change, so it is encoded once for its signature and its digest."""
+
+    def __init__(self, command: Json) -> None:
+        super().__init__(command)
+        self.encoded = signing_bytes(command)
 
 
 command_id_bytes = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(32))
@@ -213,7 +236,7 @@ command_id_bytes = _record(signer=_key, request=_id, deadline=_u64, digest=_hex(
 
 def outcome_bytes(deployment: str, ledger: int, command: Json, stamp: int, receipt: str) -> bytes:
     subject, text = ledger_bytes(deployment, ledger) + command_id_bytes(command), receipt.encode()
-    return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _integer(4)(len(text)) + text
+    return b"tidewater/outcome/1\0" + subject + _u64(stamp) + _u32(len(text)) + text
 
 
 def ledger_bytes(deployment: str, ledger: int) -> bytes:

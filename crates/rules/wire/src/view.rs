@@ -84,6 +84,24 @@ pub enum Query {
     ShortReserves,
     /// Either ledger, from version 6: the two checkpoints of `peer` whose conflict froze the link, if one did.
     Conflict { peer: LedgerId },
+    /// Venue: an account with only some of its orders and claims, and by default with none.
+    AccountPart {
+        account: Key,
+        #[serde(default)]
+        orders: OrderFilter,
+        #[serde(default)]
+        claims: LienFilter,
+    },
+    /// Collateral ledger: an owner's holdings with only some of its liens, and by default with none.
+    HoldingsPart {
+        owner: Key,
+        #[serde(default)]
+        liens: LienFilter,
+    },
+    /// Venue: a preview whose accounts have no orders and no claims.
+    PreviewPart { account: Key, action: Action },
+    /// Venue: these markets, or else all, with their best prices. An id that is not listed is left out.
+    Tickers { markets: Option<Vec<MarketId>> },
 }
 
 /// The answer to a [`Query`].
@@ -130,6 +148,7 @@ pub enum View {
     GateBacklog(GateBacklog),
     ShortReserves(Vec<ShortReserve>),
     Conflict(Option<Box<Conflict>>),
+    Tickers(Vec<Ticker>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,9 +2,10 @@
 
 import heapq
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from decimal import Decimal
+from functools import cache, partial
 from itertools import chain
 from operator import attrgetter
 from typing import Any
@@ -18,7 +19,7 @@ from ..errors import TidewaterError
 from ..values import Json
 from . import params as given
 from . import prices, structures
-from .base import LIMIT_DEFAULT, MarketData, select
+from .base import LIMIT_DEFAULT, MarketData, oldest, select
 from .errors import translated
 
 
@@ -42,9 +43,10 @@ class Tidewater(MarketData):
     ) -> list[Json]:
         given.refuse(params)
         wanted = {self._market_id(symbol) for symbol in symbols or []}
-        account = self.client.account()
+        account = self.client.account_part()
         held = [it for it in account.positions if not wanted or it.market in wanted]
-        terms = [it.market for it in self.client.listings().markets]
+        tickers = self.client.tickers([it.market for it in held]) if held else []
+        terms = {it.listed.market.id: it.listed.market for it in tickers}
         fields = (
             self._in(it.market, structures.position(it, terms[it.market], account.preferences))
             for it in held
@@ -65,8 +67,8 @@ class Tidewater(MarketData):
     @translated
     def fetch_leverage(self, symbol: str, params: Json | None = None) -> Json:
         given.refuse(params)
-        terms = self.client.listings().markets[self._market_id(symbol)].market
-        rate = self.client.account().preferences.initial_margin(terms)
+        terms = self._listed_market(symbol).market
+        rate = self.client.account_part().preferences.initial_margin(terms)
         sides = dict.fromkeys(("longLeverage", "shortLeverage"), structures.leverage(rate))
         return {**structures.info(terms), "symbol": symbol, "marginMode": "cross", **sides}
 
@@ -78,10 +80,9 @@ class Tidewater(MarketData):
     @translated
     def fetch_trading_fee(self, symbol: str, params: Json | None = None) -> Json:
         given.refuse(params)
-        id = self._market_id(symbol)
-        market, tier = self.client.listings().markets[id].market, self.client.account().fee_tier
+        market, tier = self._listed_market(symbol).market, self.client.account_part().fee_tier
         offers = [market, tier or market]
-        return self._in(id, structures.info(tier or market)) | {
+        return self._in(market.id, structures.info(tier or market)) | {
             "taker": float(min(it.taker_fee for it in offers)),
             "maker": float(min(it.maker_fee for it in offers)),
             "percentage": True,
@@ -99,16 +100,17 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> Json:
         call, client = self._call(), self._signer()
-        instruction = self._placing(symbol, type, side, amount, price, params)
-        return self._placed(instruction, client.order(instruction, call=call))
+        instruction = self._placing(self._market_id, symbol, type, side, amount, price, params)
+        return self._placed(self._symbol_of, instruction, client.order(instruction, call=call))
 
     @translated
     def create_orders(self, orders: list[Json], params: Json | None = None) -> list[Json]:
         """Up to 100 in one command. One that is refused has the status `rejected`."""
         given.refuse(params)
         call, client = self._call(), self._signer()
-        instructions = [self._placing(**order) for order in orders]
-        return list(map(self._placed, instructions, client.trade(*instructions, call=call)))
+        id_of, placed = cache(self._market_id), partial(self._placed, cache(self._symbol_of))
+        instructions = [self._placing(id_of, **order) for order in orders]
+        return list(map(placed, instructions, client.trade(*instructions, call=call)))
 
     @translated
     def edit_order(
@@ -128,7 +130,7 @@ class Tidewater(MarketData):
         old = client.order_status(**(name := given.order_name(id, params)))
         if (old.order.market, old.order.side) != (market, side):
             raise ccxt.InvalidOrder("tidewater cannot change an order's symbol or side")
-        if type not in (None, structures.order_terms(old.order)["type"]):
+        if type not in (None, structures.order_type(old.order)):
             raise ccxt.InvalidOrder("tidewater cannot change an order's type; place a new one")
         instruction = orders.amend(
             **name,
@@ -155,7 +157,7 @@ class Tidewater(MarketData):
         instruction = orders.cancel(**given.order_name(id, params))
         [(field, name)] = instruction["order"].items()
         if symbol is not None and not self._connection.has_seen(self._market_id(symbol), name):
-            for it in client.account().orders:
+            for it in client.account_part(orders=[instruction["order"]]).orders:
                 if name in (it.id, it.order.client_id):
                     self._require_market(it.order, symbol)
         result = client.order(instruction, call=call)
@@ -244,7 +246,9 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> list[Json]:
         market, period = self._optional_id(symbol), given.period(since, params)
-        fills = self.client.fills(market, **period, on_gap=self._warn_of)
+        fills = self.client.fills(
+            market, **period, oldest=oldest(since, limit), on_gap=self._warn_of
+        )
         return self._trades(select(fills, since, limit))
 
     @translated
@@ -271,7 +275,9 @@ class Tidewater(MarketData):
         params: Json | None = None,
     ) -> list[Json]:
         market, period = self._optional_id(symbol), given.period(since, params)
-        items = self.client.history("funding", market=market, **period, on_gap=self._warn_of)
+        items = self.client.history(
+            "funding", market=market, **period, oldest=oldest(since, limit), on_gap=self._warn_of
+        )
         return [
             self._in(cash.reason.market, structures.info(it) | structures.when(it.stamp))
             | {"id": str(it.id), "code": structures.QUOTE, "amount": float(cash.change)}
@@ -290,14 +296,18 @@ class Tidewater(MarketData):
         if price is None:
             return None
         limit = prices.exact(price)
-        if not limit % prices.exact(self.market(symbol)["info"]["market"]["tick"]):
+        terms = self.market(symbol)["info"]["market"]
+        if not limit % (tick := Decimal(terms["tick"])):
             return limit
+        if limit * Decimal(terms["band"]) >= prices.TICKS_IN_BAND_MIN * tick:
+            return prices.no_worse(limit, side, tick)
         id = self._market_id(symbol)
         listed = self._connection.listings(self.client).markets[id]
         return prices.no_worse(limit, side, prices.step(listed))
 
     def _placing(
         self,
+        id_of: Callable[[str], int],
         symbol: str,
         type: str,
         side: models.Side,
@@ -305,24 +315,34 @@ class Tidewater(MarketData):
         price: float | None = None,
         params: Json | None = None,
     ) -> Json:
-        market = self._market_id(symbol)
+        market = id_of(symbol)
         if type not in ("limit", "market") or side not in ("buy", "sell"):
             raise ccxt.InvalidOrder("tidewater takes limit and market orders, to buy or to sell")
         if type == "limit" and price is None:
             raise ccxt.ArgumentsRequired("tidewater needs a price for a limit order")
-        with given.reading(params) as left:
-            options: dict[str, Any] = {
-                "kind": given.kind(left),
+        left = given.to_read(params)
+        options: dict[str, Any] = {"kind": given.kind(left)}
+        if left:
+            options |= {
                 **given.order_options(left),
                 "client_id": given.client_id(left),
                 "slippage": self.number_to_string(left.pop("slippage", None)),
                 **self._trigger(symbol, side, left),
             }
+            given.refuse(left)
         if "expires_at" in options:
             options["expires_at"] = self.client.venue_stamp(options["expires_at"])
         limit = self._limit(symbol, side, price) if type == "limit" else None
-        size = self.amount_to_precision(symbol, amount)
-        return orders.place(market, side, size, limit, **options)
+        return orders.place(market, side, self._size(symbol, amount), limit, **options)
+
+    def _size(self, symbol: str, amount: float) -> Decimal | str:
+        """CCXT's rounding is slow, and most amounts need none."""
+        if type(amount) in (int, float) and 0 < amount < 1e12:
+            size = Decimal(str(amount))
+            if not size % Decimal(str(self.market(symbol)["precision"]["amount"])):
+                return size
+        rounded: str = self.amount_to_precision(symbol, amount)
+        return rounded
 
     def _trigger(self, symbol: str, side: models.Side, params: Json) -> Json:
         """The options that make an order a stop or a take-profit, and reduce-only."""
@@ -339,7 +359,7 @@ class Tidewater(MarketData):
                 rises = params.pop("triggerDirection") == "ascending"
             elif name == "stopPrice":
                 rises = side == "buy"
-            elif mark := self.client.listings().markets[self._market_id(symbol)].mark:
+            elif mark := self._listed_market(symbol).mark:
                 rises = level > mark
             else:
                 raise ccxt.ArgumentsRequired(
@@ -360,14 +380,16 @@ class Tidewater(MarketData):
         if self._optional_id(symbol) not in (None, order.market):
             raise ccxt.BadRequest(f"tidewater has that order in another market than {symbol}")
 
-    def _placed(self, instruction: Json, result: models.Result) -> Json:
-        sent = models.Order.model_validate(instruction["order"])
+    def _placed(
+        self, symbol_of: Callable[[int], str], instruction: Json, result: models.Result
+    ) -> Json:
+        sent = instruction["order"]
         if result.open:
-            self._connection.note(sent.market, result.order, sent.client_id)
-        return self._order(self._in(sent.market, structures.placed_order(sent, result)))
+            self._connection.note(sent["market"], result.order, sent["client_id"])
+        return structures.placed_order(sent, result) | {"symbol": symbol_of(sent["market"])}
 
     def _reported(self, report: models.OrderReport) -> Json:
-        return self._order(self._in(report.order.market, structures.order(report)))
+        return self._in(report.order.market, structures.order(report))
 
     def _order(self, fields: Json) -> Json:
         order: Json = self.safe_order(fields)

@@ -92,8 +92,7 @@ impl Start {
     /// In this order, a top-up that comes between two reads shows as a change in `locked`.
     async fn read(trader: &Trader, id: LienId) -> Option<Self> {
         let (client, owner) = (trader.client(), trader.key());
-        let liens = trader.holdings(id.ledger).await.ok()?.liens;
-        let locked = liens.iter().find(|it| it.id == id)?.locked;
+        let locked = trader.lien(id).await.ok()??.locked;
         let home = client.ledger(id.ledger).ok()?;
         let sent = home.unacknowledged(LedgerId::VENUE, owner).await.ok()?.value;
         let venue = client.venue().overview().await.ok()?;
@@ -127,9 +126,8 @@ impl Arrival {
 /// Waits until nothing about a lien is in flight. It is `None` if it has been emptied.
 pub async fn settled(trader: &Trader, id: LienId) -> Option<LienWhereabouts> {
     let client = trader.client();
-    let homes = Vec::from_iter(client.ledger(id.ledger).cloned());
     loop {
-        let all = client::whereabouts_on(client, &homes, trader.key(), READ_WAIT / 2).await;
+        let all = client::whereabouts_of(client, trader.key(), id, READ_WAIT / 2).await;
         let home_answered = all.ledgers.iter().any(|it| it.ledger == id.ledger && it.at.is_some());
         let lien = all.liens.into_iter().find(|lien| lien.id == id);
         if home_answered && lien.as_ref().is_none_or(|it| it.in_flight == Some(Default::default()))
