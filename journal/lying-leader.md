@@ -18,6 +18,8 @@ The fix must never stall an honest ledger. That is the hard part, since an hones
 
 The check comes before storing, because a liar can announce a commit that nobody acknowledged. Lateness goes by arrival and not by execution, or a follower that is merely slow would stop signing.
 
+Without the last check, a test's liar got 1,000 signatures on 250 saved-up heights. With it, none.
+
 ## Whose clock
 
 | Option | Outcome |
@@ -49,14 +51,29 @@ That cannot be had both ways. Three wall clocks may jump and be set right, and t
 `no_fault_of_clocks_stalls_an_honest_ledger` runs the real replicas on simulated machines, with drift of up to 0.05% each way and the least tolerance, 4 s. Each round has one to four faults on one to five replicas: wall clocks up to an hour wrong,
 isolation, a slow network, kills and power cuts. The network then heals, up to two replicas stay down, and the clocks stay wrong. The ledger must make certificates in two seconds running. `STAMP_SEEDS` sets the number of seeds.
 
-None of 600 rounds stalled, and the slowest took three tries.
+| Rule | Seeds that stalled, of 24 with ten rounds each |
+| --- | --- |
+| A follower goes by its own clock alone | 5 |
+| It asks its peers, and one that is down objects whenever it does itself | 3 |
+| **It asks its peers, and one that is down objects to nothing** | 0 |
+
+A stall is ten tries of one or two seconds each. The chosen rule's slowest round took four tries, which includes elections and rejoining. An earlier form of it passed 60 seeds.
 
 Its first stall had nothing to do with stamps: after power cuts, four replicas waited to hear the fifth before they rejoined. The model now starts the rest in that case.
 At first a follower also waited for a dead peer's 2 s although three had already objected. Meanwhile the liar counted as alive.
 
 ## What it costs
 
-Each append costs a follower one lock, and two clock readings for each block. Each proof costs a copy of its certificate.
+Callgrind counted five replicas of an idle ledger for ten simulated seconds, on the simulated clock. `cascade` was not timed.
+
+| Work | Instructions |
+| --- | --- |
+| Judging an append, on average. A third had a block | 265 |
+| Judging one block's stamp. Its size does not matter | 251 |
+| The leader's clock, once a `pace` | 359 |
+| Before signing a block | 38 |
+
+Each newer certificate that a link accepts is also copied once, which was not counted.
 
 ## Conflicting checkpoints
 
