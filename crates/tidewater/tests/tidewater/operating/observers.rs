@@ -118,10 +118,14 @@ async fn losing_every_observer_stops_no_trading_and_loses_no_record() {
     let (home, issuer) = (rig.ledger(SALTMARSH), rig.site().issuer("SALT").unwrap());
     let metrics = &rig.site().deployment().ledgers[SALTMARSH.index()].replicas[0].metrics_address;
     let held = async || scrape(metrics, "held_bytes").await.unwrap() as u64;
-    let grants = vec![Grant { to: ann.key(), amount: Amount(1) }; GRANTS_MAX];
-    let mint = Action::Mint { asset: AssetId(99), grants };
+    // Neighbours share no recipient, so that the log cannot compress them.
+    let grant =
+        |it| Grant { to: fixtures::key("payee", SALTMARSH, it).public(), amount: Amount(1) };
+    let grants = Vec::from_iter((0..10 * GRANTS_MAX).map(grant));
+    let mint = |grants: &[Grant]| Action::Mint { asset: AssetId(99), grants: grants.to_vec() };
+    let mints = Vec::from_iter(grants.chunks(GRANTS_MAX).map(mint));
     while held().await <= consensus::Tuning::default().log_kept_bytes * 3 / 2 {
-        let sent = stream::iter(0..100).map(|_| home.execute(&issuer, mint.clone()));
+        let sent = stream::iter(0..100).map(|it| home.execute(&issuer, mints[it % 10].clone()));
         sent.buffer_unordered(8).count().await;
     }
     trade(&ann, &bob, limit(Side::Sell, 1, 100)).await;
