@@ -3,8 +3,10 @@
 //!
 //! A relay takes up a link that is late or has few relays, and leaves one that does well without it.
 //! Anyone can inflate the count of relays, but only a relay that does the work can keep a link on time.
+//! So a relay stays on a link that came back on time after it joined, and twice as long each time.
 //! Nobody can help a link whose ledger is down, so a relay tries only a few at once, and more as it succeeds.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -19,13 +21,18 @@ const TRIALS_MIN: usize = 3;
 const RELAYS_MIN: u16 = 3;
 const RELAYS_MAX: u16 = 4;
 
+/// A relay's stay on a link that it has rescued doubles this many times at most, to about an hour.
+const DOUBLINGS_MAX: u32 = 10;
+
 pub(crate) struct Choice {
     links: BTreeMap<LedgerId, Link>,
     random: Random,
     /// A link is late once its lag is past this, which leaves time to take it up before it is stale.
     lag_max: Duration,
-    /// How long news shows this relay to be of use, and how long a trial lasts.
+    /// How long news shows this relay to be of use.
     lately: Duration,
+    /// How long a link that is still late keeps another from being tried.
+    trial: Duration,
     retried_at: Option<Instant>,
 }
 
@@ -37,7 +44,12 @@ struct Link {
     news_at: Option<Instant>,
     /// When it was last left as beyond help, unless it has been on time since.
     given_up_at: Option<Instant>,
-    is_late: bool,
+    /// Since when it is late.
+    late_since: Option<Instant>,
+    /// Whether it was late when it was taken up, and has been ever since.
+    awaits_rescue: bool,
+    /// How often it has lately come back on time after that, and until when the relay stays.
+    rescues: Option<(u32, Instant)>,
     relays: u16,
 }
 
@@ -45,8 +57,8 @@ impl Choice {
     pub fn new(ledgers: &[LedgerId], protocol: &Protocol, random: Random) -> Self {
         let stale_after = Duration::from(protocol.stale_after);
         let links = ledgers.iter().map(|ledger| (*ledger, Link::default())).collect();
-        let (lag_max, lately) = (stale_after * 3 / 8, 2 * stale_after);
-        Self { links, random, lag_max, lately, retried_at: None }
+        let (lag_max, lately, trial) = (stale_after * 3 / 8, 2 * stale_after, stale_after / 2);
+        Self { links, random, lag_max, lately, trial, retried_at: None }
     }
 
     pub fn carries(&self, ledger: LedgerId) -> bool {
@@ -68,9 +80,13 @@ impl Choice {
         for (ledger, link) in &mut self.links {
             let reported = report.get(ledger);
             let lag = reported.and_then(|it| it.lag).map(Duration::from);
-            link.is_late = lag.is_none_or(|lag| lag > self.lag_max);
+            let is_late = lag.is_none_or(|lag| lag > self.lag_max);
+            link.late_since = link.late_since.or(Some(Instant::now())).filter(|_| is_late);
+            if !is_late && std::mem::take(&mut link.awaits_rescue) && link.since.is_some() {
+                link.note_rescue(self.lately);
+            }
             link.relays = reported.map_or(0, |it| it.relays);
-            link.given_up_at = link.given_up_at.filter(|_| link.is_late);
+            link.given_up_at = link.given_up_at.filter(|_| is_late);
         }
         self.leave_needless();
         self.take_up_needy();
@@ -81,7 +97,7 @@ impl Choice {
             // Each of the others decides alone, so about half of the excess leaves at a time.
             let excess = u64::from(it.relays.saturating_sub(RELAYS_MAX));
             let is_drawn = || excess > 0 && self.random.range(0..2 * u64::from(it.relays)) < excess;
-            it.since.is_some() && !it.is_late && !self.is_useful(it) && is_drawn()
+            it.since.is_some() && !it.is_late() && !self.is_useful(it) && is_drawn()
         };
         for ledger in self.shuffled(is_needless) {
             self.link(ledger).since = None;
@@ -90,12 +106,14 @@ impl Choice {
 
     fn take_up_needy(&mut self) {
         let now = Instant::now();
-        let room = TRIALS_MIN + self.count(|it| self.is_useful(it));
+        // When many relays start together, each rescues its first links, so those count for little.
+        let first = self.count(|it| self.is_useful(it) && self.is_recent(it.news_at));
+        let room = (TRIALS_MIN + first).max(self.count(|it| self.is_useful(it)) + 1);
         let is_fruitless = |it: &Link| it.since.is_some() && it.is_needy() && !self.is_useful(it);
-        let trials = self.count(|it| is_fruitless(it) && self.is_recent(it.since));
-        let mut failed = self.shuffled(|it| is_fruitless(it) && !self.is_recent(it.since));
-        failed.retain(|ledger| self.links[ledger].is_late);
-        failed.sort_by_key(|ledger| std::cmp::Reverse(self.links[ledger].since));
+        let is_on_trial = |it: &Link| it.since.is_some_and(|since| since.elapsed() < self.trial);
+        let trials = self.count(|it| is_fruitless(it) && is_on_trial(it));
+        let mut failed = self.shuffled(|it| is_fruitless(it) && it.is_late() && !is_on_trial(it));
+        failed.sort_by_key(|ledger| Reverse(self.links[ledger].since));
         for ledger in failed.split_off(room.min(failed.len())) {
             let link = self.link(ledger);
             (link.since, link.given_up_at) = (None, Some(now));
@@ -104,8 +122,9 @@ impl Choice {
         let carried = self.count(|it| it.since.is_some()) as u64;
         let is_drawn = || self.random.range(0..self.links.len() as u64) <= carried;
         let mut needy =
-            self.shuffled(|it| it.since.is_none() && it.is_needy() && (it.is_late || is_drawn()));
-        needy.sort_by_key(|ledger| (self.links[ledger].given_up_at, !self.links[ledger].is_late));
+            self.shuffled(|it| it.since.is_none() && it.is_needy() && (it.is_late() || is_drawn()));
+        // The longer that a link has been late, the likelier that its ledger is down.
+        needy.sort_by_key(|it| (self.links[it].given_up_at, Reverse(self.links[it].late_since)));
         for (trials, ledger) in (trials..room).zip(needy) {
             // Links that were beyond help take turns slowly, which leaves room for one that has just become late.
             if self.links[&ledger].given_up_at.is_some() && trials + failed.len() >= room {
@@ -114,12 +133,15 @@ impl Choice {
                 }
                 self.retried_at = Some(now);
             }
-            self.link(ledger).since = Some(now);
+            let link = self.link(ledger);
+            (link.since, link.awaits_rescue) = (Some(now), link.is_late());
         }
     }
 
     fn is_useful(&self, link: &Link) -> bool {
-        link.since.is_some() && self.is_recent(link.news_at)
+        // Others may be first only while this relay is there to step in.
+        let is_rescued = link.rescues.is_some_and(|(_, until)| Instant::now() < until);
+        link.since.is_some() && (self.is_recent(link.news_at) || is_rescued && !link.is_late())
     }
 
     fn is_recent(&self, time: Option<Instant>) -> bool {
@@ -143,8 +165,19 @@ impl Choice {
 }
 
 impl Link {
+    fn is_late(&self) -> bool {
+        self.late_since.is_some()
+    }
+
+    fn note_rescue(&mut self, stay: Duration) {
+        let earlier =
+            self.rescues.filter(|(_, until)| until.elapsed() < stay * (1 << DOUBLINGS_MAX));
+        let doublings = earlier.map_or(0, |(doublings, _)| DOUBLINGS_MAX.min(doublings + 1));
+        self.rescues = Some((doublings, Instant::now() + stay * (1 << doublings)));
+    }
+
     fn is_needy(&self) -> bool {
-        self.is_late || self.relays < RELAYS_MIN
+        self.is_late() || self.relays < RELAYS_MIN
     }
 }
 

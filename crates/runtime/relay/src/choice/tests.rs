@@ -22,7 +22,7 @@ fn ledgers() -> impl Iterator<Item = LedgerId> {
 
 impl Model {
     fn new(relays: u64) -> Self {
-        let (ledgers, protocol) = (Vec::from_iter(ledgers()), fixtures::deployment(1).protocol);
+        let (ledgers, protocol) = (Vec::from_iter(ledgers()), Protocol::default());
         let relay = |seed| Choice::new(&ledgers, &protocol, Random::from_seed(seed));
         let (down, on_time) = Default::default();
         Self { relays: (0..relays).map(relay).collect(), down, pretenders: 0, on_time }
@@ -107,4 +107,33 @@ async fn a_link_that_becomes_late_does_not_wait_behind_those_that_are_down() {
     assert!(!relay.carries(last));
     relay.revise(&report(Span::seconds(1)));
     assert!(relay.carries(last));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_whose_relays_stop_just_after_other_ledgers_went_down_waits_one_trial() {
+    let relay = &mut Model::new(1).relays[0];
+    let last = LedgerId(LEDGERS);
+    let report = |lag| [LinkRelays { peer: last, relays: 1_000, lag: Some(lag) }];
+    for lag in [0, 0, 1, 1, 1, 1].map(Span::seconds) {
+        relay.revise(&report(lag));
+        tokio::time::advance(ROUND).await;
+        assert!(relay.carries(last) || ledgers().filter(|it| relay.carries(*it)).count() <= 3);
+    }
+    assert!(relay.carries(last));
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_work_only_while_it_is_there_soon_delay_nothing() {
+    let relay = &mut Model::new(1).relays[0];
+    let (mut lags, mut rounds_late) = (vec![Span(0); LEDGERS.into()], 0);
+    for _ in 0..3_000 {
+        tokio::time::advance(ROUND).await;
+        for (ledger, lag) in ledgers().zip(&mut lags) {
+            *lag = if relay.carries(ledger) { Span(0) } else { Span(lag.0 + Span::from(ROUND).0) };
+        }
+        rounds_late += lags.iter().filter(|lag| **lag > Span::seconds(2)).count();
+        let link = |(peer, lag): (_, &Span)| LinkRelays { peer, relays: 1_000, lag: Some(*lag) };
+        relay.revise(&Vec::from_iter(ledgers().zip(&lags).map(link)));
+    }
+    assert_eq!(rounds_late, 0);
 }
