@@ -1,6 +1,6 @@
 # Design journal
 
-Each file here records one decision: the problem, every option tried with its numbers, and what failed. [bugs/](bugs) has a file for each bug.
+Each file here records one decision: the problem, every option tried with its numbers, and what failed. [bugs/](bugs/README.md) has a file for each bug, by area, under an index of their causes.
 
 The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result survives, as `ae177bf9`. So these commits, which some entries name, cannot be checked out, and nor can the losing designs that they held:
 `05bff15e`, `31fcfe80`, `39ac2013`, `3db7e9a2`, `50677148`, `55d577ee`, `6e730350`, `7fde50f5`, `af0b5265`, `cde4a9de`, `eb0f3068`, `efc80d86`, `f772a4cc` and `fc321446`.
@@ -37,6 +37,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Proving messages in runs](range-proofs.md)
 - [What a relay remembers, and what it merges](relay.md)
 - [Relays that others write](outside-relays.md)
+- [Many ledgers, each with a relay for every link](many-ledgers.md)
 - [Draining a backlog within two seconds](draining-a-backlog.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why a crash sheds, and what slows its last locks](why-a-crash-sheds.md)
@@ -209,6 +210,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What separate machines showed](scale.md)
 - [Runs on separate machines, and an hour of faults](separate-machines.md)
 - [`worst-day` on separate machines](worst-day-on-separate-machines.md)
+- [`worst-day` on separate machines, with observers and feed servers](worst-day-with-feed-servers.md)
 - [Losing a zone, through gateways](losing-a-zone.md)
 - [The standby, the history, an upgrade and failovers at full size](running-for-years.md)
 - [`cascade` and `worst-day` on separate machines, with longer blocks](separate-machines-again.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the peak of `cascade`, five checks of each signature take about eight cores. [MACs](bugs/macs-split-the-followers.md) were cheaper, but a verdict then
+At the peak of `cascade`, five checks of each signature take about eight cores. [MACs](bugs/consensus/macs-split-the-followers.md) were cheaper, but a verdict then
 did not rest on the log. No single replica may forge a command, and the audit must be able to check everything again.
 
 ## The options

@@ -16,7 +16,7 @@ The last option was built, and a sequence number limits what it bars.
 
 - **It is a `revoke` that a replica signs,** so logs and records keep their formats. It names an order by its signer, its request id and what a cancel may call it, so shedding one that opens risk hashes nothing.
 - **Memory is by connection.** An order is shed before its signature is checked, and a forged one must not burden another connection's cancel.
-- **A gateway gains a little.** While it carries a signer's fresh cancel, it can bar any order of that signer that it has seen, and [that the cancel could have overtaken](bugs/carrier-of-a-cancel-stops-a-close.md). The order gets a receipt that says so.
+- **A gateway gains a little.** While it carries a signer's fresh cancel, it can bar any order of that signer that it has seen, and [that the cancel could have overtaken](bugs/overload/carrier-of-a-cancel-stops-a-close.md). The order gets a receipt that says so.
 - **It is bounded,** and a cancel is never refused for want of room here. Past [the limits](../docs/limits.md#a-leaders-queues) a resend can still run. To displace an order with 3 s to live, a flood must add 350,000 a second.
 - **It does not order commands that nobody shed.** A client must still resend its unanswered commands in order, ahead of new ones.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A shed order involved a secret, two replicated sets and four memories, and each of those had its own bugs. One made the venue [go on shedding](bugs/venue-keeps-shedding-after-an-overload.md) after an overload.
+A shed order involved a secret, two replicated sets and four memories, and each of those had its own bugs. One made the venue [go on shedding](bugs/overload/venue-keeps-shedding-after-an-overload.md) after an overload.
 In deep overload revocations timed out, so a refusal through a gateway took 6 to 13 s. And each shed order went through the leader's fair queue first, so its thread worked harder while it served less.
 
 ## Sessions

@@ -15,7 +15,7 @@ Cores at the peak of a 24 s cut of `cascade`, on a machine of 32 threads without
 | 4 senders (lost) | 3.38 | 0.49 | 0.07 | **115** | 93 |
 | 6, each waking at most every 500 µs (lost, `cde4a9de`) | 3.71 | 0.45 | 0.07 | 22 | 116 |
 
-In two runs of the third row, and in the fourth, [up to a tenth of the breach was missing](bugs/drill-loses-positions-while-loading.md).
+In two runs of the third row, and in the fourth, [up to a tenth of the breach was missing](bugs/checks/drill-loses-positions-while-loading.md).
 
 **Fewer senders is the whole gain,** a fifth of a core for each. Four are too few: orders took far longer while `sending_p99` stayed at 8 ms, so that figure does not show a full sender.
 The default is now seven, which was not timed, and leaves room for a slower host. The number of senders moves the cluster's own figures, so compare releases only under one drill, with `--program`.

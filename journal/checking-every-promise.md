@@ -66,10 +66,10 @@ Counts are from the first four runs together. A name in code is a check in `chec
 
 | Bug | How it showed |
 | --- | --- |
-| [A second move took the place of one whose answer was late](bugs/late-move-is-replaced.md) | `moves_arrive_once` objected in the first run of each recorder |
+| [A second move took the place of one whose answer was late](bugs/tools/late-move-is-replaced.md) | `moves_arrive_once` objected in the first run of each recorder |
 | A stranger's refused command could push an account's orders and cancels into the next round | The audit reported an order that ran out of turn. Another check had just found the same, and `refuse_strangers` is its fix |
 
-A move still took its lien's next answer, even one to an earlier release. That was [fixed later](bugs/move-takes-another-answer.md).
+A move still took its lien's next answer, even one to an earlier release. That was [fixed later](bugs/tools/move-takes-another-answer.md).
 
 A leader that runs 0.2.0 refuses a newer command as `malformed`, and not as `not_activated`.
 
@@ -110,7 +110,7 @@ so the quoter now protects its group at once, and often with a limit that any fi
 ## The second check
 
 Revocations, early credits and several fixes came later, so another model that wrote none of them repeated the check. **It found one wrong answer:
-[a command that was refused as too new could run after the activation](bugs/refused-command-runs-after-activation.md).** That model also made the fix in the clients, so the fix has had no independent check.
+[a command that was refused as too new could run after the activation](bugs/consensus/refused-command-runs-after-activation.md).** That model also made the fix in the clients, so the fix has had no independent check.
 
 The recorder is again not in the repository. It ran `checker/`'s traders and checks, a drill through three gateways, and a client with its own judge for each new promise.
 Those judges were not tried on doctored records. Replicas were killed, wiped, paused, throttled and cut off, and a replica was slowed by stopping only its executing thread with `ptrace`.

@@ -70,7 +70,7 @@ Five were the judge's fault. It left out what the fund repaid in the later block
 **At seed 5101 the venue was wrong.** A claim lapsed while its price was in doubt, so part of its credit was carried as margin to free. The bound then fell, and the
 claim counted again, but the carry stayed. When the fall in price was confirmed, the venue closed $15,000 of a position for a lapse that no longer stood, and charged $149. The audit reports that as `false_breach`.
 The claim lapsed again one block later, and the fund lost nothing. The lines that keep the carry, in `loss/margin_to_free.rs`, are older than the phases, and version 3 has them too.
-Version 4 [now keeps that margin with its claim](bugs/undone-lapse-closes-later.md).
+Version 4 [now keeps that margin with its claim](bugs/restores/undone-lapse-closes-later.md).
 
 ## Two older faults in the checks
 

@@ -10,9 +10,9 @@ Most of those for older releases ran at `b26b6529`, on a disk, and the rest at `
 
 | Script | Cause | Afterwards |
 | --- | --- | --- |
-| `what-if-delays-sigterm` | [A fault](bugs/what-if-delays-sigterm.md) in the new drain | Fixed, and passes |
-| `j26-void-orders-block-takers` | Its set-up failed twice, as below. Then 500,000 cancels gave `market_busy` for 0.6 s, where it allows 0.5 | [Fixed since](bugs/void-orders-block-takers.md) |
-| `cancel_all_stall` | Beside 3 million cancels, an order waited 350 ms, where it allows 250. It also failed for 0.2.0 on a full machine. On a quiet one it took 182 ms, against 109 for 0.2.0 | [Fixed since](bugs/void-orders-block-takers.md) |
+| `what-if-delays-sigterm` | [A fault](bugs/tools/what-if-delays-sigterm.md) in the new drain | Fixed, and passes |
+| `j26-void-orders-block-takers` | Its set-up failed twice, as below. Then 500,000 cancels gave `market_busy` for 0.6 s, where it allows 0.5 | [Fixed since](bugs/orders/void-orders-block-takers.md) |
+| `cancel_all_stall` | Beside 3 million cancels, an order waited 350 ms, where it allows 250. It also failed for 0.2.0 on a full machine. On a quiet one it took 182 ms, against 109 for 0.2.0 | [Fixed since](bugs/orders/void-orders-block-takers.md) |
 | `stop_starvation`, `j8-lien-head-damage` | Their set-ups send a plain report, or read a table that has been replaced | Copies that use the new formats pass |
 | `overload-queues-for-seconds` | Other clusters shared its five cores. It served 701 orders/s with a p99 of 11.6 s, while the leader's queues and sockets were empty, so the wait was in the sending process | With less load, 15,701 orders/s and 0.27 s |
 | `market-stays-busy`, `whale_reads`, `j34-far-links-go-stale`, `backup-to-a-slow-disk` | Each missed a time or a rate at a load average over 280 | They pass with less load |
@@ -27,7 +27,7 @@ Ten scripts were left out because earlier releases had already made them obsolet
 
 ## The simulator
 
-At `b26b6529`, at least 700 seeds from 400,000 ran. One failed, through [a mistake in the simulator](bugs/simulators-newcomer-locks-on-a-dark-link.md).
+At `b26b6529`, at least 700 seeds from 400,000 ran. One failed, through [a mistake in the simulator](bugs/checks/simulators-newcomer-locks-on-a-dark-link.md).
 At `c13bef43`, 3,000 from the same start ran, and none failed.
 
 ## Fuzzing
@@ -81,7 +81,7 @@ The ten obsolete scripts and the eight on stress in 0.2.0 were left out.
 
 | Script | First result | Afterwards |
 | --- | --- | --- |
-| `abandoned-reads-stop-a-gateway` | It failed twice, through [a regression](bugs/abandoned-reads-stop-a-gateway.md#it-came-back-before-030) | Passed three times of three with the fix, `d68d647d` |
+| `abandoned-reads-stop-a-gateway` | It failed twice, through [a regression](bugs/gateways-and-feeds/abandoned-reads-stop-a-gateway.md#it-came-back-before-030) | Passed three times of three with the fix, `d68d647d` |
 | `market-stays-busy` | A seizure took 7.4 s at a load average of 200, where it allows 4 | 0.81 s at a load average of 31, with `d68d647d`'s program |
 | `j5-overload-through-a-gateway` | Trading stopped for 20 s on a full machine, as it once did for 0.2.0. The stop itself was not traced | Passed with less load |
 | `dust_accounts`, `order_cap_by_dust` | Python hung while ending its own pool of processes | The same runs passed once the stuck worker was killed by hand |

@@ -22,5 +22,5 @@ whole ledger would look like clocks that are behind.
 ## Later
 
 Clocks that were behind, and were set right while the ledger was down, put it ahead by as much. That was thought safe, and
-[closed solvent traders](bugs/clocks-set-right-put-the-ledger-ahead.md). The offset is now added only after a reboot, and at the venue
+[closed solvent traders](bugs/links-and-time/clocks-set-right-put-the-ledger-ahead.md). The offset is now added only after a reboot, and at the venue
 not even then, since [its reporters time outages](timed-reports.md).

@@ -12,8 +12,8 @@ Up to version 5, a restored ledger opened piece by piece, under five separate ru
 | A collateral ledger refused transfers whose deadline was within a minute of the restore | Orders, payouts, releases, top-ups and approvals |
 | It refused mints until its repair, and transfers for twice `stale_after` | Nothing, but they were two more cases |
 
-On real processes, with default settings and every step of the runbook, a trader with $40,000 of credit [lost its position](bugs/restored-venue-trades-before-its-last-repair.md).
-An order that lost blocks had refused [could run](bugs/restore-runs-a-refused-command.md) if the repair ended within its deadline.
+On real processes, with default settings and every step of the runbook, a trader with $40,000 of credit [lost its position](bugs/restores/restored-venue-trades-before-its-last-repair.md).
+An order that lost blocks had refused [could run](bugs/restores/restore-runs-a-refused-command.md) if the repair ended within its deadline.
 
 ## The design
 
@@ -29,7 +29,7 @@ The ledger's frame has one flag. A restore sets it, and only the operators' `Reo
 | A trade's cancels run, and its other instructions are refused | Refuse a mixed trade whole | A maker that only sends cancel-and-replace would keep the backup's orders until the venue opened |
 | An abandoned link still holds withdrawals, until its repair or `accept-shortfalls` | Let abandoning accept what it hides | Operators would have to choose between a closed venue and paying cash twice |
 | Shortfalls keep their own hold | Stay closed until they are decided | That can take hours, and trading does not make them worse |
-| A ledger that a closed venue adds starts frozen | Have operators suspend it, as before | It was a step that they could forget. A frozen link also needs no sound keys, which ends [another bug](bugs/restored-venue-cannot-add-a-ledger.md) |
+| A ledger that a closed venue adds starts frozen | Have operators suspend it, as before | It was a step that they could forget. A frozen link also needs no sound keys, which ends [another bug](bugs/restores/restored-venue-cannot-add-a-ledger.md) |
 | `submit` checks the conditions, and waits out the minute | Have the ledger forget an early refusal, so that the same proposal can be sent again | Refusals are final everywhere else, and anyone could have sent it later |
 | The refusal is the existing `paused` | A new code | Every client already retries it, and released ones can decode it |
 

@@ -3,7 +3,7 @@
 An independent reading of 0.3.0 found 29 contradictions: 20 about the core (C), and 9 about clients and operators (E).
 
 **Ran** means one run on real processes, with three ledgers of five replicas and one reporter. The seizure window was 16 s, except in C12 (40 s) and C20 (the default).
-**Read** means that only pages and the journal were compared. C4 has since been [fixed](bugs/agent-cancels-a-relatives-order.md). C2, C11 and C12 are [known issues](../docs/known-issues.md), each after a failed attempt.
+**Read** means that only pages and the journal were compared. C4 has since been [fixed](bugs/orders/agent-cancels-a-relatives-order.md). C2, C11 and C12 are [known issues](../docs/known-issues.md), each after a failed attempt.
 
 | | Question | How | Verdict | Change |
 | --- | --- | --- | --- | --- |
@@ -15,7 +15,7 @@ An independent reading of 0.3.0 found 29 contradictions: 20 about the core (C), 
 | C6 | Does a breach seize first? | Ran in part | Two first breaches did. That a small later debt may wait 1 s was read in the venue's README | margin.md |
 | C7 | Is a report every 10 s enough? | Ran | No. A lock 3.5 s after a report backed no order until the next | Already corrected |
 | C8 | Where do accounts close that go bankrupt within 0.1%? | Ran | Each at its own bankruptcy price, 89,045 and 88,995, in one block. Both pages are true | None |
-| C9 | Can a trader crowd out a quiet one? | Read | Floods under [many keys](bugs/flood-under-many-keys-delays-a-lock.md) and of [revocations](bugs/stranger-fills-the-room-for-revocations.md) are fixed. Idle locks can still fill a cap | Already a known issue |
+| C9 | Can a trader crowd out a quiet one? | Read | Floods under [many keys](bugs/overload/flood-under-many-keys-delays-a-lock.md) and of [revocations](bugs/overload/stranger-fills-the-room-for-revocations.md) are fixed. Idle locks can still fill a cap | Already a known issue |
 | C10 | Does a debt in doubt have only half a window? | Read | P4 no longer says so. Two outages can still share a window | Already a known issue |
 | C11 | Does an absurd price buy anything? | Ran | **Yes, a bug.** With BTC reported at 100 for 100,000, a lapse sold all 400 FERRO, worth $40,000. The fee of $1,000 did not come back with the price | New known issue; collateral.md |
 | C12 | Is a trader safe if its ledger is back within the grace? | Ran | **No, a bug.** Every ledger stopped for longer than the lien had left. Its link was back after 8.7 s of 20, and the position was closed, though the claim was `backing` again | New known issue |

@@ -8,13 +8,13 @@
   Another has gained at least the greatest figure that more than a minority reaches. If the two are within 30 s, the first is taken. Otherwise the venue waits for more reporters.
 
 Orders do not fill during that wait, since a dead-man's switch may have run out. The reporter who disagrees could cause the same by saying nothing, which leaves every price old.
-[Liquidations and closes for a lapse wait too](bugs/liquidation-in-a-disputed-outage.md). Seizures for debts and the sweep of bankrupt accounts go on, since they meet no order.
+[Liquidations and closes for a lapse wait too](bugs/links-and-time/liquidation-in-a-disputed-outage.md). Seizures for debts and the sweep of bankrupt accounts go on, since they meet no order.
 
 ## Options
 
 | Option | Outcome |
 | --- | --- |
-| Lapse every claim until its link answers | [Built earlier, and undone](bugs/power-cut-lapses-every-claim.md): the rules seized from solvent traders |
+| Lapse every claim until its link answers | [Built earlier, and undone](bugs/links-and-time/power-cut-lapses-every-claim.md): the rules seized from solvent traders |
 | Show no credit, and leave it in equity | Equity would still show an expired lien's credit |
 | Show credit again once the reporters agree | Wrong when their clocks stopped with the venue's |
 | Wait out the whole grace for agreement | One slow clock and one silent reporter would keep an unbacked position for 15 minutes |

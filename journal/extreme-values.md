@@ -1,6 +1,6 @@
 # Can a command stop a ledger?
 
-[Two legal commands once did](bugs/two-commands-stop-every-replica.md), and the search that followed covered only trading. This one covers the rest: the collateral ledger,
+[Two legal commands once did](bugs/consensus/two-commands-stop-every-replica.md), and the search that followed covered only trading. This one covers the rest: the collateral ledger,
 links and proofs, reports, liens, payouts, sub-accounts, liquidation and funding. **It found no way to stop either kind of ledger.**
 
 ## Reading

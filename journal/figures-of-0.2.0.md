@@ -19,8 +19,8 @@ release, `708256d`, ran alternately with this code. Each cell lists every run, i
 | `seizure_max`, s | 0.75: **missed** | 3.2; 2.5; 2.9 | 3.2; 1.9; 2.3 |
 | Runs that pass the scenario | 3: **missed** | 0 | 2 |
 
-Followers of `708256d` checked a MAC in place of each signature, and [a lying leader could split them](bugs/macs-split-the-followers.md). They now check the signature, which takes the
-venue three more cores. This one machine has none to spare at the peak, so orders queue and some are refused. That is [a known issue](bugs/a-full-machine-sheds-orders-in-a-crash.md).
+Followers of `708256d` checked a MAC in place of each signature, and [a lying leader could split them](bugs/consensus/macs-split-the-followers.md). They now check the signature, which takes the
+venue three more cores. This one machine has none to spare at the peak, so orders queue and some are refused. That is [a known issue](bugs/overload/a-full-machine-sheds-orders-in-a-crash.md).
 Three more runs on another such machine served 94.7, 91.5 and, on a busy host, 76.0%. One of them also missed `seizure_max`, at 4.6 s.
 
 ## Sizing machines

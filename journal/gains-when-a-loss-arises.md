@@ -2,8 +2,8 @@
 
 A write-down goes by the balances at the moment that it runs. Under version 5, "the present rule" below, trading went on while it waited for a price. That gave two faults.
 
-- While a **mark** is in doubt, [a newcomer](bugs/dead-feed-puts-an-old-deficit-on-a-newcomer.md) can bear an old loss: `a_dead_feed_leaves_no_loss_to_a_newcomer`.
-- While a **collateral price** is in doubt, [a winner](bugs/trade-with-a-second-key-avoids-a-write-down.md) can net its gain against a second key's debt: `a_trade_with_a_second_key_avoids_no_write_down`.
+- While a **mark** is in doubt, [a newcomer](bugs/margin/dead-feed-puts-an-old-deficit-on-a-newcomer.md) can bear an old loss: `a_dead_feed_leaves_no_loss_to_a_newcomer`.
+- While a **collateral price** is in doubt, [a winner](bugs/margin/trade-with-a-second-key-avoids-a-write-down.md) can net its gain against a second key's debt: `a_trade_with_a_second_key_avoids_no_write_down`.
 
 ## Verdict
 
@@ -110,7 +110,7 @@ These costs remain.
 - One shard and seven give the same state, with reloads between blocks, through a write-down of 10,500 accounts and its correction (`b11`).
 - The money search passes its 25 tests at their usual sizes. So it does under options 1, 5 and 7, which the histories above break. It ran without the audit's `wrong_write_down`, which knows only the present rule. So it shows that no other bound is passed, and nothing about shares.
 - A new mix (c0c4d47d) has dead marks, families, outages and a follower. 299 of its 300 histories passed, with 817 write-downs and 324 corrections.
-  Seed 74 gets the audit's `bad_price` under the present rule too. That alarm [was false](bugs/audit-forgets-a-halted-markets-wait.md).
+  Seed 74 gets the audit's `bad_price` under the present rule too. That alarm [was false](bugs/checks/audit-forgets-a-halted-markets-wait.md).
 
 Nothing ran on real processes or in the simulator.
 

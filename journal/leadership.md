@@ -3,7 +3,7 @@
 ## The problem
 
 Six loops shared locks to decide who leads. Five places resigned, with three rules for choosing a successor. They had
-[left a ledger without a leader](bugs/resigned-leader-never-stands-again.md), they let a stranger move the leadership once in 35 s,
+[left a ledger without a leader](bugs/consensus/resigned-leader-never-stands-again.md), they let a stranger move the leadership once in 35 s,
 and they missed a leader that was slow and not dead.
 
 ## What was chosen
@@ -23,7 +23,7 @@ A client that misses the leader connects through a follower. A follower reports 
 
 Measured once each, on a debug build and a busy machine:
 
-| Fault at the leader | Before | With the [window on bytes](bugs/full-uplink-delays-proofs.md) alone | With the handover too |
+| Fault at the leader | Before | With the [window on bytes](bugs/overload/full-uplink-delays-proofs.md) alone | With the handover too |
 | --- | --- | --- | --- |
 | An uplink at 70% of its need | 70 of 77 proofs over 2 s | None; a median of 488 ms | None; a median of 23 ms |
 | Long commands on 100 Mbit/s | Proofs took 1.24 s | 223 ms | 60 ms |

@@ -12,4 +12,4 @@ After a silence, prices may return one at a time. A sweep at the first closes a 
 | Wait only for the prices that an outage made awaited | That wait runs from the venue's return. Reporters may come back later, or fall silent by themselves |
 | One timer for each price | Two legs that waited for a dead third feed would come into force at different times |
 
-**Limit.** A hedge can still lose a leg while the other leg's price is halted, its feed is dead, or it stays [suspect](bugs/suspect-leg-after-an-outage.md).
+**Limit.** A hedge can still lose a leg while the other leg's price is halted, its feed is dead, or it stays [suspect](bugs/links-and-time/suspect-leg-after-an-outage.md).

@@ -15,7 +15,7 @@ on a dead feed or in a halt. Each repair of that added a rule: the last seizure,
 - **The venue believes only the ledger.** It counts no overtime until the message is proven. A statement replaces what it knew, so a ledger that is restored to before its activation takes its overtime back.
 - **A part is dropped.** Otherwise $10 in a halted market would keep a lien of millions for a day. It starts half a window before the expiry, so that a short doubt ends in one drop.
 - **Equity as shown goes by expiries,** as proofs of accounts do. It leaves out unconfirmed seizures on liens in overtime, though they hold off a breach. So an account can show less than its maintenance margin and not be liquidated.
-- **A lock waits for no report.** [That bug's page](bugs/lock-just-after-a-feed-dies.md) has the trade.
+- **A lock waits for no report.** [That bug's page](bugs/collateral/lock-just-after-a-feed-dies.md) has the trade.
 
 ## What was not deleted
 

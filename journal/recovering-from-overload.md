@@ -1,6 +1,6 @@
 # Serving the crash again
 
-At `a54a5ae5`, `cascade` failed on one machine, and the venue [kept shedding after the crash](bugs/venue-keeps-shedding-after-an-overload.md).
+At `a54a5ae5`, `cascade` failed on one machine, and the venue [kept shedding after the crash](bugs/overload/venue-keeps-shedding-after-an-overload.md).
 These runs compare it with `0b83345f`, which has that fix, version 6 of the rules and signed answers, and with the later `f39d0999`.
 
 The venue now recovers from an overload. **`f39d0999` passed `cascade` three times of three**, with every order served. `a54a5ae5`, run alternately with it, passed two of three.

@@ -66,7 +66,7 @@ It could only lengthen an estimate, and should need two ledgers, since each is t
   So a lock of a collapsed asset, or a passing move of a mark, seems to lift the hold with no decision, after which no charge is allowed. This is a lead, and was not run.
 - Forgotten seizures and payouts are valued at the repair only because `Seize` and `Payout` carry no value. If the collateral ledger kept totals of value, a restored venue could be exact. That is a change of format, not an impossibility.
 
-**[A dark link](bugs/keeper-renews-nothing-on-a-dark-link.md).** It is true that a gateway alone cannot prove that link keys are current. But the test asks only that a balance is shown.
+**[A dark link](bugs/tools/keeper-renews-nothing-on-a-dark-link.md).** It is true that a gateway alone cannot prove that link keys are current. But the test asks only that a balance is shown.
 The command could show the signed state and mark it unconfirmed, as the keeper already acts on it. Nor does the argument consider replicas' signatures over a client's nonce, carried by the gateway.
 Three replicas' word is accepted when they are reached directly. So this is an open bug.
 
@@ -82,4 +82,4 @@ The guarantees say of their known limits that no code can remove them. That is s
 
 ## What followed
 
-The edits to the tests of power cuts, of the lapse and of firms were made, and the other edits were not. The lead on shortfalls [was reproduced](bugs/unsure-value-covers-a-shortfall.md).
+The edits to the tests of power cuts, of the lapse and of firms were made, and the other edits were not. The lead on shortfalls [was reproduced](bugs/restores/unsure-value-covers-a-shortfall.md).

@@ -23,7 +23,7 @@ Only the last was built, so the costs of the others are estimates.
 
 - **Revoking is an ordinary command,** signed by a throwaway key. So the leader's turns bound it, and activation, attestation and records needed no change.
   It waits among the cancels of signers with no account.
-- **In version 4 nobody's permission is needed.** Version 5 [takes a secret](bugs/anyone-revokes-an-order.md). Before, an order is named by its deadline and 8 bytes of its digest, which only those who have seen it know. The owner's signature would cost what shedding saved.
+- **In version 4 nobody's permission is needed.** Version 5 [takes a secret](bugs/overload/anyone-revokes-an-order.md). Before, an order is named by its deadline and 8 bytes of its digest, which only those who have seen it know. The owner's signature would cost what shedding saved.
   The price is that a gateway which has seen an order can also stop the copy that goes through another. So only commands that open risk can be revoked, and a client with several gateways leaves one that does so unasked.
 - **A gateway revokes only when asked.** Programs of 0.2.0 resend after a 429, and their orders must still be able to run.
 - **A signed outcome ignores revocations.** An id does not say what kind of command it names, so a revoked payment would have been called refused, and could still have run. The signed list is a new statement that holds only for orders.

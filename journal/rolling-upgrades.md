@@ -34,7 +34,7 @@ since a restore may have undone an activation.
 - A new deployment sends two such messages each way, which moved the positions in some thirty tests. Naming the version in the deployment
   file would avoid that, but programs of 0.2.0 must still read the file.
 - The audit took the message for a false part of a repair's statement.
-- The simulator found that [snapshots could not be loaded](bugs/snapshot-unreadable-after-activation.md) just after an activation.
+- The simulator found that [snapshots could not be loaded](bugs/storage/snapshot-unreadable-after-activation.md) just after an activation.
 - A retired ledger may be off for good, so it is sent none.
 - Version 3 trusted an estimated downtime in the first block of any later version, since version 2 had noted no boot time. That now ends at version 3.
 

@@ -16,7 +16,7 @@ An honest top-up and a worthless one give the same blocks, so one of the two mus
 | Count them at zero once the price has been old for 60 s | Modelled. A lock 11 s after the feed dies, and a 30% fall in 40 s, still cost $180,000. It also needs a stored timer |
 | No solvency from the moment that the price is old | **Chosen.** They still put off a liquidation, since the sweep closes the account where its other collateral runs out |
 | The same, for units locked once the last report is a quarter of `price_age_max` old | **Chosen too.** Otherwise a lock 9 s after the feed dies keeps the old price for as long as it stays dead |
-| No margin from any lock until the next report | [Built, and taken out](bugs/lock-just-after-a-feed-dies.md). It closes the last seconds too, but refuses the first order after every lock |
+| No margin from any lock until the next report | [Built, and taken out](bugs/collateral/lock-just-after-a-feed-dies.md). It closes the last seconds too, but refuses the first order after every lock |
 
 An independent check broke the third option twice. At first any newer majority vouched for such a lock, so one late reporter was enough, by making the old majority
 a moment newer. Each owner's last lock now has a stamp, which the majority must come near. And such a lock backed new risk, so an honest newcomer could open a
@@ -25,7 +25,7 @@ position and be closed as bankrupt seven seconds later. It now backs nothing unt
 So a lock in a feed's first 2.5 s of silence still gets the last price. That is a [known limit](../docs/guarantees.md#money).
 
 After an outage every price is old, and marks can come back first. Counting the added units meanwhile reopens the loss for the whole move of the outage.
-Not counting them [closed a trader with $97,980 of equity](bugs/bankruptcy-values-a-fallen-lock-at-its-old-price.md) once before. So the sweep waits while
+Not counting them [closed a trader with $97,980 of equity](bugs/collateral/bankruptcy-values-a-fallen-lock-at-its-old-price.md) once before. So the sweep waits while
 that price is awaited, and the venue is paused meanwhile. That takes at most 10 s, and needs an outage, a feed that does not come back with the others,
 and an account whose solvency depends on it. Anyone can supply the last.
 
@@ -33,7 +33,7 @@ and an account whose solvency depends on it. Anyone can supply the last.
 
 | Option | Result |
 | --- | --- |
-| Seize at the reported price | [A wrong unit made a debt of $1,203 cost $51,179](bugs/absurd-price-seizes-a-top-up.md) |
+| Seize at the reported price | [A wrong unit made a debt of $1,203 cost $51,179](bugs/collateral/absurd-price-seizes-a-top-up.md) |
 | Seize at the old price | The second loss above |
 | Take the units now, and price them later | **Chosen** |
 

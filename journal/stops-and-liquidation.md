@@ -1,7 +1,7 @@
 # A stop protects its position
 
-In version 5, stops failed their owners in five ways. A stop [lost to a liquidation](bugs/fired-stop-loses-to-liquidation.md) in the same block, was [removed by one](bugs/liquidation-removes-every-stop.md),
-or [waited beside bids](bugs/stop-waits-beside-bids.md) that the liquidation then took. A relative's orders [blocked it, and delayed other traders' stops](bugs/relatives-orders-block-a-stop.md).
+In version 5, stops failed their owners in five ways. A stop [lost to a liquidation](bugs/orders/fired-stop-loses-to-liquidation.md) in the same block, was [removed by one](bugs/orders/liquidation-removes-every-stop.md),
+or [waited beside bids](bugs/orders/stop-waits-beside-bids.md) that the liquidation then took. A relative's orders [blocked it, and delayed other traders' stops](bugs/orders/relatives-orders-block-a-stop.md).
 Only the chosen designs were built. The others were rejected by reasoning.
 
 ## Before a liquidation

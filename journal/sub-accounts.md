@@ -35,7 +35,7 @@ The last two bytes count up until the key is a point of prime order, so the exis
 A client could release, wait, and then lock. One that died halfway would leave the destination without its margin, and three clients would each
 have needed the logic. The collateral ledger instead remembers the destination, and finishes the move in the block that proves the drop.
 A drop does not name its request, and link messages were to stay as they are, so at first a move took the lien's next answer. That
-[was wrong](bugs/move-takes-another-answer.md) whenever another came first, and a move now has two messages of its own.
+[was wrong](bugs/tools/move-takes-another-answer.md) whenever another came first, and a move now has two messages of its own.
 
 ## Moving cash
 

@@ -11,5 +11,5 @@ Reading the Rust client showed a third way: `execute` signed a command again whe
 | A second signature | | Never through a gateway |
 | A refusal | Ask a second gateway or the replicas; sign every receipt; have a replica sign an outcome on request | On request, and only for an answer that invites a second command. `trusts_gateway` turns it off in Rust, and drills do so for their own gateways |
 
-A clock that is reported as behind only shortens a deadline, so it is not checked. [The bug's file](bugs/j22-lying-gateway-in-rust.md) has the rest.
+A clock that is reported as behind only shortens a deadline, so it is not checked. [The bug's file](bugs/client-libraries/j22-lying-gateway-in-rust.md) has the rest.
 [Signed answers](signed-answers.md) have since replaced the choices for ids and refusals.

@@ -13,7 +13,7 @@ because a loader that forgot would answer previews by the wrong rules. A state o
 **The corpus.** Version 4's sample is the blocks of 0.3.0's own tests, digested by that release's code, and was recorded before any rule changed. It has sub-accounts, groups, brackets,
 exhausted budgets, doubts and repairs. Each changed rule then got a case from the test of its fix, again digested by 0.3.0.
 
-**The rolling upgrade** now runs from 0.3.0 as well as from 0.2.0. Its first run found that [`doctor` missed an old replica](bugs/doctor-missed-an-emptied-old-replica.md).
+**The rolling upgrade** now runs from 0.3.0 as well as from 0.2.0. Its first run found that [`doctor` missed an old replica](bugs/tools/doctor-missed-an-emptied-old-replica.md).
 
 ## What the first fixes cost
 

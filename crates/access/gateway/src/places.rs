@@ -77,7 +77,7 @@ fn the_last_places_go_to_addresses_that_have_few() {
     assert_eq!((places.taken(), places.holders.lock().by_source.len()), (0, 0));
 }
 
-/// An open bug: `journal/bugs/strangers-shut-relays-out-of-a-gateway.md`.
+/// An open bug: `journal/bugs/gateways-and-feeds/strangers-shut-relays-out-of-a-gateway.md`.
 #[test]
 #[should_panic(expected = "the relay was shut out")]
 fn a_flood_from_many_addresses_leaves_room_for_a_relay() {

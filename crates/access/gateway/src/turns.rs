@@ -79,7 +79,7 @@ mod tests {
         }
     }
 
-    /// An open bug: `journal/bugs/strangers-shut-the-risk-desk-out.md`.
+    /// An open bug: `journal/bugs/overload/strangers-shut-the-risk-desk-out.md`.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the desk was shut out")]
     async fn a_flood_from_many_addresses_leaves_the_risk_desk_a_turn() {

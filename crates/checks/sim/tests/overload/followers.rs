@@ -57,7 +57,7 @@ fn two_such_followers_do_not_slow_a_flood() {
     });
 }
 
-/// An open bug: `journal/bugs/two-slow-followers-leave-no-spare-signer.md`.
+/// An open bug: `journal/bugs/consensus/two-slow-followers-leave-no-spare-signer.md`.
 #[test]
 #[should_panic = "the spare signer is"]
 fn a_lasting_flood_leaves_one_of_two_such_followers_fit_to_sign() {

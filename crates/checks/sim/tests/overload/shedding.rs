@@ -226,7 +226,7 @@ fn cancels_of_shed_quotes_keep_up_beside_a_flood_of_orders() {
     requote_beside_a_flood(1);
 }
 
-/// An open bug: `journal/bugs/shed-quotes-make-a-makers-cancels-expire.md`.
+/// An open bug: `journal/bugs/overload/shed-quotes-make-a-makers-cancels-expire.md`.
 #[test]
 #[should_panic = "the cancel waited"]
 fn cancels_of_shed_quotes_keep_up_although_they_need_most_of_the_thread() {

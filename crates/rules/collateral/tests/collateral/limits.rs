@@ -143,7 +143,7 @@ fn a_hundredth_of_a_unit_pays_for_a_hundred_commands_an_hour() {
     assert_eq!(accepted(&mut world, &bob, extensions()), 101);
 }
 
-/// An open bug: `journal/bugs/cheap-to-fill-a-history.md`.
+/// An open bug: `journal/bugs/history/cheap-to-fill-a-history.md`.
 #[test]
 #[should_panic(expected = "one unit buys megabytes of history")]
 fn one_unit_buys_under_a_thousand_commands_an_hour() {

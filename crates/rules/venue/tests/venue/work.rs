@@ -287,7 +287,7 @@ fn a_taker_gets_past_void_orders_at_thousands_of_prices() {
     take_past_void_prices(30);
 }
 
-/// A limit: `journal/bugs/void-orders-block-takers.md`.
+/// A limit: `journal/bugs/orders/void-orders-block-takers.md`.
 #[test]
 #[should_panic = "the taker was shut out"]
 fn a_taker_gets_past_void_orders_at_any_number_of_prices() {

@@ -457,7 +457,7 @@ async fn a_client_whose_large_packets_miss_the_leader_goes_through_a_follower() 
     assert_eq!(ledgers.leader(LedgerId::VENUE).await.term, term);
 }
 
-/// An open bug: `journal/bugs/wrong-mtu-between-a-relay-and-a-leader.md`.
+/// An open bug: `journal/bugs/links-and-time/wrong-mtu-between-a-relay-and-a-leader.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic = "the proofs took"]
 async fn proofs_land_within_two_seconds_although_the_only_relay_loses_large_packets() {

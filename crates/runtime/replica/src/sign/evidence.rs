@@ -229,7 +229,7 @@ mod tests {
         assert_eq!([0, 500_000, 1_000_000].map(seconds_held), [3, 6, 103]);
     }
 
-    /// An open bug: `journal/bugs/stranger-blocks-full-statements.md`.
+    /// An open bug: `journal/bugs/overload/stranger-blocks-full-statements.md`.
     #[test]
     #[should_panic = "it outlasts a caller's wait"]
     fn a_large_state_that_a_stranger_really_reads_makes_way_in_time() {

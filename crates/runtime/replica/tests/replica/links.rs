@@ -314,7 +314,7 @@ async fn a_large_backlog_lands_within_two_seconds_beside_a_flood_of_orders() {
     assert!(drain < Span::seconds(2), "the backlog took {drain}");
 }
 
-/// An open bug: `journal/bugs/proofs-late-behind-a-backlog.md`.
+/// An open bug: `journal/bugs/links-and-time/proofs-late-behind-a-backlog.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a new proof took")]
 async fn a_new_proof_lands_within_two_seconds_behind_a_backlog_like_that_of_lagging_relays() {

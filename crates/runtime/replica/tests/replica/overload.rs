@@ -214,7 +214,7 @@ async fn the_signatures_of_a_crash_fit_the_cores_that_one_slow_machine_has_for_t
     assert!(cores <= cores_free, "the signatures of a crash take {cores:.1} cores");
 }
 
-/// An open bug: `journal/bugs/a-restart-in-a-crash-can-take-over-three-seconds.md`.
+/// An open bug: `journal/bugs/overload/a-restart-in-a-crash-can-take-over-three-seconds.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the outage lasted")]
 async fn a_venue_that_is_killed_for_a_second_in_a_crash_answers_within_three() {

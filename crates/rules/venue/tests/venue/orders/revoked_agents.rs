@@ -80,7 +80,7 @@ fn revoking_an_agent_leaves_the_stops_that_protect_a_position() {
     assert_eq!(open(&desk), ["stop 4 at 98", "stop 4 at 97"]);
 }
 
-/// A limit: `journal/bugs/agent-loses-margin-to-itself.md`.
+/// A limit: `journal/bugs/orders/agent-loses-margin-to-itself.md`.
 #[test]
 #[should_panic = "the agent's own account gained"]
 fn an_agent_cannot_pass_margin_to_an_account_of_its_own() {
