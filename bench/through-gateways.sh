@@ -4,8 +4,8 @@
 #     bench/through-gateways.sh FOLDER FIRST_PORT GATEWAYS SCENARIO [DRILL OPTIONS...]
 #
 # It founds a cluster in FOLDER, which must be new, and leaves the logs there. As in a timed drill,
-# the observers use only idle processors. It uses 60 ports, one
-# more for each gateway, and those 1,000 and 2,000 higher. Each gateway's processor time goes to standard error.
+# the observers use only idle processors. It uses 60 ports, one more for each gateway, and those 1,000
+# and 2,000 higher. Each gateway's processor time goes to standard error.
 set -euo pipefail
 
 if [ $# -lt 4 ]; then
