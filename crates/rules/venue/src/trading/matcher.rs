@@ -23,6 +23,7 @@ use crate::standing::Standing;
 use crate::state::account::AccountId;
 use crate::state::book::Book;
 use crate::state::collections::push_with;
+use crate::state::exposure64::Exposure64;
 use crate::state::listings::MarketState;
 use crate::state::orders::Order;
 use crate::state::stake::NetPosition;
@@ -77,6 +78,8 @@ pub(super) struct Sheet {
     pub starts64: Vec<Start64>,
     /// The same for those of the current market that were judged in full.
     pub starts: Vec<Start>,
+    /// The whole exposures of the large accounts that these markets had to add up.
+    pub large_exposures: HashMap<AccountId, Option<Exposure64>>,
     /// Where each changed order is among its participant's, but for the first few.
     by_order: HashMap<OrderId, u32>,
     /// The places of the trades' events, which are not numbered yet.
@@ -122,6 +125,7 @@ impl Sheet {
         self.participants.clear();
         self.changed.clear();
         self.starts64.clear();
+        self.large_exposures.clear();
         self.by_account.clear();
         self.by_order.clear();
         self.funding_dust.clear();
@@ -148,7 +152,7 @@ impl<'a> Matcher<'a> {
         self.traders.account(self.shared, id)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn net(&self, id: AccountId) -> NetPosition {
         match self.participant(id) {
             Some(it) => it.stake.position.net(),
@@ -193,7 +197,7 @@ impl<'a> Matcher<'a> {
         edit.make(self.shared, self.market.terms.id, self.book, &mut self.sheet.events);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn participant(&self, id: AccountId) -> Option<&Participant> {
         Some(&self.sheet.participants[self.place_of(id)?])
     }
@@ -242,14 +246,14 @@ impl<'a> Matcher<'a> {
     }
 
     /// An account's order as it now is, unless it is gone.
-    #[inline]
+    #[inline(always)]
     pub(super) fn order(&self, account: AccountId, id: OrderId) -> Option<Order> {
         let order = self.changed_order(account, id);
         let order = order.or_else(|| self.traders.accounts[account].orders().get(id));
         order.copied().filter(|it| it.terms.size.0 > 0)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn changed_order(&self, account: AccountId, id: OrderId) -> Option<&Order> {
         let orders = &self.participant(account)?.orders;
         Some(&orders[find_order(orders, &self.sheet.by_order, id)?])
