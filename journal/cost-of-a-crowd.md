@@ -47,3 +47,10 @@ Every replica kept 10 s of events: 600 MB in `cascade`, and 1.4 GB in `worst-day
 
 A replica also keeps whatever a feed server that reads it has yet to take. It keeps all 10 s if no feed server or no observer is listed.
 If every feed server and every observer is down at once, a busy ledger's feeds that are over a second behind get snapshots.
+
+## What is left
+
+- The window's saving is by arithmetic, and no move has been timed at full size.
+- Every replica still encodes every event, at 87 ns each, whether or not anyone reads it.
+- Conflated feeds ask a follower, once a second for each account. That does not scale by adding gateways.
+- A Rust client knows one gateway, so no drill loses one. The return of a lost gateway's clients has not been timed.

@@ -43,3 +43,21 @@ It reuses version 5's command and set, which the state had to keep for old logs.
 
 **The price:** a gateway that has an order can get it shed, by sending it on a connection that it floods. The copy that goes through another gateway is then refused too, where in version 5 it ran.
 The client is told so for certain, and can sign again.
+
+## Measured
+
+`flood --scale 0.15` through one gateway, with every process and the load on four cores of a machine whose load average was over 80. The senders themselves ran a second late, so this shows only how a starved deployment behaves.
+Each is one run, with a clean audit. The two changes were not timed apart.
+
+| | Before (`edba49a66`) | After |
+| --- | --- | --- |
+| Served, % | 9.3 | 13.1 |
+| Refused as `deadline_passed`, and as `overloaded`, millions | 3.2; 0.2 | 0.5; 2.8 |
+| An order's answer, median and p99, s | 5.8; 8.8 | 4.8; 8.4 |
+| Normal again after the flood | Not within 10 s | In 9 s |
+
+## What is left
+
+- **Only what the leader sheds is final at once.** An order that a starved gateway or the client's own connection sheds still needs a barrier and a list, which is probably why the times above stayed long.
+  One that never left the client could be refused at once. A gateway could pass its own on unchecked, for the leader to revoke.
+- **Revocations have one ration for everyone,** as barriers do. Share both by connection.
