@@ -18,7 +18,7 @@ use crate::limits::LANE_WAITING_BYTES_MAX;
 
 /// What a proof counts as, apart from its messages.
 const CERTIFICATE_BYTES: usize = 512;
-pub const CERTIFICATE_STEPS: usize = 8;
+const CERTIFICATE_STEPS: usize = 8;
 /// A message is one step, and a long one is a step for each this many bytes, which bounds a block's size.
 const MESSAGE_BYTES_PER_STEP: usize = 64;
 /// Each link's priority is a token bucket, in steps. It holds enough for the results of a mass breach,

@@ -43,6 +43,9 @@ const BATCH_BYTES_MIN: usize = 7 << 10;
 /// microseconds apart, unless this many commands wait.
 const BATCH_GAP: u64 = 1_000;
 const BATCH_COMMANDS_ENOUGH: usize = 128;
+/// While two full batches wait for blocks, the next is in no hurry. It gathers for this long, or until it
+/// is full, which makes its checks about a sixth cheaper just when processors are short.
+const UNHURRIED_BATCH_GAP: u64 = 3_000;
 /// About 20 commands, which take less than a commit to check.
 const IN_PLACE_BYTES_MAX: usize = 4 << 10;
 /// A collateral ledger's blocks are three times as far apart, and none of its commands is attested.
@@ -330,7 +333,8 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            let gap = if self.is_unhurried() { UNHURRIED_BATCH_GAP } else { BATCH_GAP };
+            self.gathers_until = Some(now + gap);
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
@@ -345,9 +349,15 @@ impl Pipeline {
         }
     }
 
+    /// Commands that take turns may overtake those that wait, so their check is always urgent.
+    fn is_unhurried(&self) -> bool {
+        self.ready.len() >= 2 * BATCH_COMMANDS_MAX && !self.takes_turns()
+    }
+
     fn has_gathered_enough(&self) -> bool {
         let bytes = self.unchecked.bytes();
-        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= BATCH_COMMANDS_ENOUGH;
+        let enough = if self.is_unhurried() { BATCH_COMMANDS_MAX } else { BATCH_COMMANDS_ENOUGH };
+        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= enough;
         bytes >= BATCH_BYTES_MAX || is_due && bytes >= self.batches.len() * BATCH_BYTES_MIN
     }
 

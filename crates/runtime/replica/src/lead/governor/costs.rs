@@ -3,7 +3,6 @@
 use ledger::Work;
 
 use super::{CLASSES, Class};
-use crate::lead::inboxes::CERTIFICATE_STEPS;
 
 /// Bounds on a step's cost, in microseconds. They are wide of any real one, and only keep a spell of
 /// odd blocks from being remembered for long.
@@ -28,10 +27,10 @@ const BLOCKS_TO_LEARN: u32 = 512;
 
 pub struct Costs {
     /// Microseconds for a command's step, a proven message, a step of background work, a block
-    /// itself, a step of matching, and a step of a proof's certificate.
-    steps: [f64; 6],
+    /// itself, and a step of matching.
+    steps: [f64; 5],
     /// How many steps of each kind those rest on.
-    seen: [f64; 6],
+    seen: [f64; 5],
     /// Each class's commands in recent blocks.
     recent: [Commands; CLASSES],
     /// The part of an allowance that is used while background work is left. The rules keep some
@@ -50,8 +49,8 @@ pub struct Commands {
 impl Default for Costs {
     fn default() -> Self {
         Self {
-            steps: [FIRST_GUESS; 6],
-            seen: [FIRST_GUESS_STEPS; 6],
+            steps: [FIRST_GUESS; 5],
+            seen: [FIRST_GUESS_STEPS; 5],
             recent: Default::default(),
             allowance_used: 1.0,
         }
@@ -79,10 +78,7 @@ impl Costs {
     /// What one command or proof of so many `steps` takes. A single order may meet as many makers as a
     /// batch, so each command is expected to cause the same matching.
     pub fn of_item(&self, class: Class, steps: usize) -> f64 {
-        let is_proof = matches!(class, Class::Proofs | Class::Backlog);
-        let of_certificate = if is_proof { steps.min(CERTIFICATE_STEPS) } else { 0 };
-        of_certificate as f64 * self.steps[5]
-            + (steps - of_certificate) as f64 * self.without_matching(class)
+        steps as f64 * self.without_matching(class)
             + self.recent_matching(class) / self.recent[class as usize].count.max(1.0)
     }
 
@@ -118,12 +114,12 @@ impl Costs {
             recent.matching += (new.matching - recent.matching) * GAIN;
         }
         let matching = commands.iter().map(|it| it.matching).sum::<f64>() as u32;
-        let proofs =
-            commands[Class::Proofs as usize].count + commands[Class::Backlog as usize].count;
-        let certificates = proofs as u32 * CERTIFICATE_STEPS as u32;
+        // A proof is priced with steps for its certificate, so those must share the blame too.
+        let of_proofs =
+            commands[Class::Proofs as usize].steps + commands[Class::Backlog as usize].steps;
+        let messages = work.messages.max(of_proofs as u32);
         let steps =
-            [work.commands, work.messages, work.background, STEPS_OF_BLOCK, matching, certificates]
-                .map(f64::from);
+            [work.commands, messages, work.background, STEPS_OF_BLOCK, matching].map(f64::from);
         let expected: f64 = steps.iter().zip(self.steps).map(|(steps, cost)| steps * cost).sum();
         let error = (took as f64 / expected).min(SURPRISE_MAX) - 1.0;
         for ((cost, seen), steps) in self.steps.iter_mut().zip(&mut self.seen).zip(steps) {

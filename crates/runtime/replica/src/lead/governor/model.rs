@@ -8,7 +8,6 @@ use strum::VariantArray;
 use wire::Stamp;
 
 use super::{CLASSES, Class, Demand, Governor, Reports, Size};
-use crate::lead::inboxes::CERTIFICATE_STEPS;
 
 const TICK: u64 = 50;
 /// Until then each class comes and goes, as in any real traffic, which tells their costs apart.
@@ -178,13 +177,7 @@ impl Setup {
                 }
                 items += 1;
                 steps[class as usize] += self.item(class).0;
-                let is_proof = matches!(class, Class::Proofs | Class::Backlog);
-                let of_certificate = if is_proof { CERTIFICATE_STEPS } else { 0 };
-                Some(Size {
-                    steps: of_certificate + self.item(class).0 as usize,
-                    bytes: 0,
-                    markup: 1.0,
-                })
+                Some(Size { steps: self.item(class).0 as usize, bytes: 0, markup: 1.0 })
             });
             steps[Class::Background as usize] = if has_background { allowance.into() } else { 0 };
             let time = Class::VARIANTS.iter().map(|it| steps[*it as usize] * self.item(*it).1);
@@ -467,10 +460,10 @@ fn late_orders_that_are_quick_to_execute_are_not_held_to_one_full_block_in_each_
 #[test]
 fn many_proofs_that_are_nearly_all_empty_are_expected_to_take_what_they_do() {
     let (mut governor, mut expected) = (Governor::new(0, true), 0.0);
-    // Ten proofs at 30 µs, and one message at 5.
+    // Ten proofs of eight steps at 30 µs, and one message at 5.
     let took = BLOCK_COST + 10 * 30 + 5;
     for now in (0..1_000).map(|block| block * 3_000) {
-        let mut proofs = (0..10).map(|place| CERTIFICATE_STEPS + usize::from(place == 0));
+        let mut proofs = (0..10).map(|place| 8 + usize::from(place == 0));
         governor.cut(Demand::default(), Stamp(now), now, |class| {
             (class == Class::Proofs).then_some(())?;
             Some(Size { steps: proofs.next()?, bytes: 0, markup: 1.0 })
