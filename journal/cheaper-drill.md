@@ -92,5 +92,8 @@ The goal of three cores is still missed.
 Signing was 40 to 45% of a sender's profile, and nearly all of that is multiplying the base point by the nonce. On a cluster that the drill has founded, each nonce is now the last plus a constant,
 so its point takes one addition, and 64 points share the inversion that encodes them. Every signature is valid and has a point of its own, so a replica does the same work for it.
 
+At full size the senders took 3.0 cores, against 3.9 in earlier runs. [Switched within runs](why-a-crash-sheds.md#the-second-switches), it took 3% off the whole machine, and about 9% off a lock's p99, since the drill shares the processors.
+So compare releases under one drill. The whole drill takes 3.6 to 3.8 cores, and still misses its goal.
+
 Two such signatures disclose the key. So traders on a cluster that was already running, and on machines that join, sign as before. A lock's time no longer includes about 20 µs of signing.
 Signing ahead of time was not possible, since an order depends on its trader's last answers, and a deadline on the clock.

@@ -76,3 +76,38 @@ A venue follower woke its leading thread twice a block, only to report its progr
 On separate machines `worst-day` shed a third of its orders with the leader's thread a quarter idle. It cut 131 blocks a second. While orders are late the gap grows to 7 ms, and a block has 4,096 steps at most,
 so no venue could then pass about 540,000 steps a second, background work included. After a full block the gap is now no longer than pacing needs. In the governor's model, with steps of 1 µs, the thread
 went from 60% busy to over 95%. **It was not timed on those machines.**
+
+## The second switches
+
+Commit `655ae92b` also has the cheaper search and trading path, rows saved as differences, lazy observers and smaller windows of events. Without any switch, one run served every order with a lock p99 of **46 ms**,
+an order p99 of 69, 19.6 cores and 3.6 for the drill, and 1.6 GB for a venue replica. Five runs with random switches had lock p99s of 37, 37, 64, 52 and 37 ms. The run at 64 served 99.2%, while the host took half a core.
+
+| Switch, over 195 seconds | Lock p50 | Lock p99 | Order p50 | Order p99 | Processor time | Kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| The drill signs [as it did before](cheaper-drill.md#signing-without-a-multiplication) | +5 | +9 | +6 | +12 | **+3.0** | No |
+| Batches of trades gather for 3 ms, or up to 256 | -3 | -3 | +8 | +1 | **-2.3** | While 512 checked orders wait |
+| Venue blocks 3 ms apart | +5 | 0 | +3 | -4 | -1.7 | No |
+| No longer gaps or queue while orders are late | -3 | -4 | +9 | +16 | +1.2 | No |
+| Each collateral replica begins its cut at its own moment, 250 to 670 ms late | +3 | -9 | +4 | -15 | 0 | No |
+| The thread for cuts rests as long as it works | 0 | -5 | -2 | -6 | +0.1 | No |
+| That thread at idle priority | -4 | **-14** | -9 | **-26** | +1.0 | No |
+
+One percent of processor time is about a quarter of a core. Larger batches were timed as always on, and **not in the form that was kept,** which adds nothing to an order's wait.
+Late cuts would make the collateral ledgers' certified states that much older. Periods that begin at another moment on each ledger would not, but they need a version of the rules, and were not built.
+
+In one run jemalloc gave back memory after 5 s. Venue replicas peaked at 1,355 to 1,418 MB against about 1,550, and execution took about a tenth longer, so that was not kept.
+
+## The price of a proof
+
+With 150 links the governor expected 1.02 s of execution a second, where 0.40 was real. A proof is priced as its messages and eight more steps, but only messages took the blame for its time.
+Now all its steps do, so the sum is right in the governor's model. **That was not timed on a cluster.** A separate cost for certificates lost (`fdae9bf1`): it cannot be told from that of messages, and proofs got 59% of their share.
+
+## What stands in the way
+
+The goals of 30 ms, 25 ms, 10 cores, 3 cores and 800 MB are all missed.
+
+1. **Cuts at the turn of each second.** Two thirds or more of the slowest locks were due in the first 400 ms of a second. Between seconds 10 and 25 a lock's p99 is 22 to 47 ms.
+2. **The last ten seconds of the slide,** where the leader executes for 60 to 76% of the time. A little stolen time then still builds a queue, and the busiest traders are shed.
+3. **The way from execution to the trader.** The slowest 1% of locks take 21 to 23 ms from their venue block's cut to the feed in the best runs. The leader has executed 99% of such blocks after 15 to 17.
+4. **Signatures,** at 4.2 cores on the venue. The library has no way to hint a point or to keep a key's table, and an order must be checked twice.
+5. **Receipts for resends** are unchanged. Their digests alone are 64 MB, and their index 33.
