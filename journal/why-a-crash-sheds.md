@@ -99,8 +99,13 @@ In one run jemalloc gave back memory after 5 s. Venue replicas peaked at 1,355 t
 
 ## The price of a proof
 
-With 150 links the governor expected 1.02 s of execution a second, where 0.40 was real. A proof is priced as its messages and eight more steps, but only messages took the blame for its time.
-Now all its steps do, so the sum is right in the governor's model. **That was not timed on a cluster.** A separate cost for certificates lost (`fdae9bf1`): it cannot be told from that of messages, and proofs got 59% of their share.
+With 150 links the governor expected 1.02 s of execution a second, where 0.40 was real. A proof is priced as its messages and eight more steps, but only messages take the blame for its time.
+That is the likely cause, and **it is not fixed.** Two designs made the sum right in the governor's model, and both moved the classes' shares.
+
+| Design | What failed |
+| --- | --- |
+| A separate cost for certificates (`fdae9bf1`) | It cannot be told from that of messages, and in the model proofs got 59% of their share |
+| All of a proof's steps take the blame (`d60c5930`) | Closing a retired ledger's positions got 40% of the thread in the simulator, where it must have 42. Background work is priced by a message's cost too |
 
 ## What stands in the way
 

@@ -114,12 +114,8 @@ impl Costs {
             recent.matching += (new.matching - recent.matching) * GAIN;
         }
         let matching = commands.iter().map(|it| it.matching).sum::<f64>() as u32;
-        // A proof is priced with steps for its certificate, so those must share the blame too.
-        let of_proofs =
-            commands[Class::Proofs as usize].steps + commands[Class::Backlog as usize].steps;
-        let messages = work.messages.max(of_proofs as u32);
-        let steps =
-            [work.commands, messages, work.background, STEPS_OF_BLOCK, matching].map(f64::from);
+        let steps = [work.commands, work.messages, work.background, STEPS_OF_BLOCK, matching]
+            .map(f64::from);
         let expected: f64 = steps.iter().zip(self.steps).map(|(steps, cost)| steps * cost).sum();
         let error = (took as f64 / expected).min(SURPRISE_MAX) - 1.0;
         for ((cost, seen), steps) in self.steps.iter_mut().zip(&mut self.seen).zip(steps) {

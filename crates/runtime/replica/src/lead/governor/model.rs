@@ -456,22 +456,3 @@ fn late_orders_that_are_quick_to_execute_are_not_held_to_one_full_block_in_each_
     }
     assert!(busy >= 95, "{busy}%");
 }
-
-#[test]
-fn many_proofs_that_are_nearly_all_empty_are_expected_to_take_what_they_do() {
-    let (mut governor, mut expected) = (Governor::new(0, true), 0.0);
-    // Ten proofs of eight steps at 30 µs, and one message at 5.
-    let took = BLOCK_COST + 10 * 30 + 5;
-    for now in (0..1_000).map(|block| block * 3_000) {
-        let mut proofs = (0..10).map(|place| 8 + usize::from(place == 0));
-        governor.cut(Demand::default(), Stamp(now), now, |class| {
-            (class == Class::Proofs).then_some(())?;
-            Some(Size { steps: proofs.next()?, bytes: 0, markup: 1.0 })
-        });
-        governor.committed(now);
-        expected = governor.oldest_estimate();
-        governor.executed(Stamp(now), &Work { messages: 1, ..Work::default() }, took, false, now);
-        (1..5).for_each(|seat| governor.reported(seat, Stamp(now), now));
-    }
-    assert!((0.9..1.1).contains(&(expected / took as f64)), "{expected} for {took}");
-}
