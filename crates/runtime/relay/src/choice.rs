@@ -3,7 +3,7 @@
 //!
 //! A relay takes up a link that is late or has few relays, and leaves one that does well without it.
 //! Anyone can inflate the count of relays, but only a relay that does the work can keep a link on time.
-//! So a relay stays on a link that came back on time after it joined, and twice as long each time.
+//! So a relay stays on a link that has twice come back on time after it joined, and longer each time.
 //! Nobody can help a link whose ledger is down, so a relay tries only a few at once, and more as it succeeds.
 
 use std::cmp::Reverse;
@@ -107,8 +107,8 @@ impl Choice {
     fn take_up_needy(&mut self) {
         let now = Instant::now();
         // When many relays start together, each rescues its first links, so those count for little.
-        let first = self.count(|it| self.is_useful(it) && self.is_recent(it.news_at));
-        let room = (TRIALS_MIN + first).max(self.count(|it| self.is_useful(it)) + 1);
+        let helped = self.count(|it| self.is_useful(it) || it.recent_rescues() > 0);
+        let room = (TRIALS_MIN + self.count(|it| self.is_useful(it))).max(helped + 1);
         let is_fruitless = |it: &Link| it.since.is_some() && it.is_needy() && !self.is_useful(it);
         let is_on_trial = |it: &Link| it.since.is_some_and(|since| since.elapsed() < self.trial);
         let trials = self.count(|it| is_fruitless(it) && is_on_trial(it));
@@ -140,8 +140,7 @@ impl Choice {
 
     fn is_useful(&self, link: &Link) -> bool {
         // Others may be first only while this relay is there to step in.
-        let is_rescued = link.rescues.is_some_and(|(_, until)| Instant::now() < until);
-        link.since.is_some() && (self.is_recent(link.news_at) || is_rescued && !link.is_late())
+        link.since.is_some() && (self.is_recent(link.news_at) || link.recent_rescues() > 1)
     }
 
     fn is_recent(&self, time: Option<Instant>) -> bool {
@@ -167,6 +166,11 @@ impl Choice {
 impl Link {
     fn is_late(&self) -> bool {
         self.late_since.is_some()
+    }
+
+    fn recent_rescues(&self) -> u32 {
+        let recent = self.rescues.filter(|(_, until)| Instant::now() < *until && !self.is_late());
+        recent.map_or(0, |(doublings, _)| doublings + 1)
     }
 
     fn note_rescue(&mut self, stay: Duration) {
