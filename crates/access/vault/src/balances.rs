@@ -104,9 +104,14 @@ impl Vault {
             hash: head.hash(),
             time: head.timestamp,
             finalized,
-            is_current: finalized <= block + self.stride + UNREAD_MAX,
+            is_current: self.is_current(block, finalized),
             assets: gate.owed.iter().map(compare).collect::<Result<_>>()?,
         })
+    }
+
+    /// Whether a gate that has read the block `read` keeps up with the chain.
+    pub(crate) fn is_current(&self, read: u64, finalized: u64) -> bool {
+        finalized <= read + self.stride + UNREAD_MAX
     }
 
     pub(crate) fn require_held(
@@ -115,10 +120,10 @@ impl Vault {
         asset: AssetId,
         owed: Amount,
         at: &Head,
-    ) -> Result<()> {
-        match self.balances(node, self.token(asset)?, at)?.held {
-            held if held < owed => Err(Error::Short { asset, short: owed - held }),
-            _ => Ok(()),
+    ) -> Result<Balances> {
+        match self.balances(node, self.token(asset)?, at)? {
+            Balances { held, .. } if held < owed => Err(Error::Short { asset, short: owed - held }),
+            balances => Ok(balances),
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use chain::{Address, B256, Head, Node, Sender};
-use wire::{Amount, GateView, Stamp};
+use wire::{Amount, AssetId, GateView, Stamp};
 
 use crate::balances::books;
 use crate::file::seconds;
@@ -26,12 +26,16 @@ pub struct Guardian {
     sender: Sender,
     /// As of the last final block.
     reserve: Reserve,
-    /// For each refill that waits.
-    verdicts: BTreeMap<B256, Verdict>,
+    /// For each refill that waits, by its id and time. One that is repeated has the same id.
+    verdicts: BTreeMap<(B256, u64), Verdict>,
+    /// The most room that each float has had since its last refill ended. Signers ask for what is needed
+    /// at the time, and anyone can lower that afterwards, with a withdrawal that is refunded.
+    most_room: BTreeMap<AssetId, i128>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Verdict {
+    asset: AssetId,
     was_accounted_for: bool,
     /// In how many rounds it has been doubted since then.
     doubts: u8,
@@ -45,7 +49,8 @@ impl Verdict {
 
 impl Guardian {
     pub fn new(vault: Vault, node: Node, sender: Sender) -> Self {
-        Self { vault, node, sender, reserve: Reserve::default(), verdicts: BTreeMap::new() }
+        let (reserve, verdicts, most_room) = Default::default();
+        Self { vault, node, sender, reserve, verdicts, most_room }
     }
 
     /// Returns what is wrong. `gate` is `None` if the ledger cannot be read.
@@ -61,6 +66,13 @@ impl Guardian {
         let (mut reserve, latest) = (self.reserve.clone(), self.node.latest()?);
         reserve.advance(&self.vault, &self.node, &latest)?;
         let float = self.vault.float_at(latest.number);
+        for (key, verdict) in &self.verdicts {
+            if reserve.requests().all(|it| (it.id, it.ready) != *key) {
+                self.most_room.remove(&verdict.asset);
+            }
+        }
+        let gate = gate.filter(|it| !it.progress.phase.is_recovering());
+        let rooms = gate.map(|it| self.note_rooms(it, &latest)).unwrap_or_default();
 
         let (mut unwanted, mut verdicts) = (vec![], BTreeMap::new());
         for request in reserve.requests() {
@@ -73,20 +85,21 @@ impl Guardian {
                 continue;
             };
             let requested = requested(&self.vault, &reserve, float, token);
-            let gate = gate.filter(|it| !it.progress.phase.is_recovering());
             let is_due =
                 latest.timestamp + u64::from(seconds(self.vault.delay)) / 2 >= request.ready;
-            let earlier = self.verdicts.get(&request.id).copied().unwrap_or_default();
-            let verdict = match gate.map(|it| self.account_for(it, token, requested, &latest)) {
-                Some(Ok(true)) => Verdict { was_accounted_for: true, doubts: 0 },
-                Some(Ok(false) | Err(Error::Short { .. } | Error::Disagreement(_))) => {
+            let key = (request.id, request.ready);
+            let new = Verdict { asset: token.asset, was_accounted_for: false, doubts: 0 };
+            let earlier = self.verdicts.get(&key).copied().unwrap_or(new);
+            let verdict = match rooms.get(&token.asset) {
+                Some(Ok(room)) if requested <= *room => Verdict { was_accounted_for: true, ..new },
+                Some(Ok(_) | Err(Error::Short { .. } | Error::Disagreement(_))) => {
                     earlier.doubted()
                 }
                 // Until it is due, a ledger that is down or behind may yet account for it.
                 _ if is_due && !earlier.was_accounted_for => earlier.doubted(),
                 _ => earlier,
             };
-            verdicts.insert(request.id, verdict);
+            verdicts.insert(key, verdict);
             if verdict.doubts == DOUBTS_MAX {
                 let cause = format!("a refill of {amount} of asset {}", token.asset);
                 problems.push(Error::UnknownRequest(cause));
@@ -119,23 +132,37 @@ impl Guardian {
         Ok(())
     }
 
-    /// Whether the float would have at most twice its target to spare, and the vault has all that is owed.
-    fn account_for(
-        &self,
-        gate: &GateView,
-        token: &Token,
-        requested: i128,
-        latest: &Head,
-    ) -> Result<bool> {
+    /// How much may be requested of each asset. It looks in every round, to see each need that signers do.
+    fn note_rooms(&mut self, gate: &GateView, latest: &Head) -> BTreeMap<AssetId, Result<i128>> {
+        let mut rooms = BTreeMap::new();
+        for token in self.vault.tokens_at(latest.number) {
+            let room = self.room(gate, token, latest).map(|room| {
+                *self
+                    .most_room
+                    .entry(token.asset)
+                    .and_modify(|it| *it = room.max(*it))
+                    .or_insert(room)
+            });
+            rooms.insert(token.asset, room);
+        }
+        rooms
+    }
+
+    /// What would leave the float twice its target to spare, if the vault has all that is owed.
+    fn room(&self, gate: &GateView, token: &Token, latest: &Head) -> Result<i128> {
         let (vault, node, asset) = (&self.vault, &self.node, token.asset);
-        let books = books(gate, asset);
-        vault.require_held(node, asset, books.owed, &vault.confirm_whole(node, &gate.into())?)?;
+        let (books, read) = (books(gate, asset), vault.confirm_whole(node, &gate.into())?);
+        vault.require_held(node, asset, books.owed, &read)?;
         // Thieves would stop reporting, so look at the present too.
         let issued = gate.slots.iter().filter_map(|it| it.purpose.redemption());
         let issued: Amount = issued.filter(|it| it.asset == asset).map(|it| it.amount).sum();
-        vault.require_held(node, asset, books.owed - books.owed.min(issued), latest)?;
-        let float = vault.balances(node, token, latest)?.float;
-        Ok(float.wide() + requested - books.unpaid.wide() <= 2 * token.float.wide())
+        let now = vault.require_held(node, asset, books.owed - books.owed.min(issued), latest)?;
+        // The gate calls a payment unpaid until it is reported, and unreported deposits would hide that.
+        if !vault.is_current(read.number, node.finalized()?.number) {
+            return Err(Error::NotReady("the signers have fallen behind the chain".into()));
+        }
+        let paid = books.owed - books.owed.min(now.held);
+        Ok(2 * token.float.wide() + books.unpaid.wide() - paid.wide() - now.float.wide())
     }
 }
 

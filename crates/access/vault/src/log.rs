@@ -142,6 +142,8 @@ impl<'a> Reader<'a> {
                 let call = Call::new(token.address, &transferCall { to, value });
                 let memo = transaction.input.strip_prefix(&call.data[..]);
                 let memo = memo.filter(|_| transaction.to == Some(call.to));
+                // Anyone could otherwise overfill the float for free, and so have its refill cancelled.
+                let memo = memo.filter(|_| to == self.vault.reserve);
                 let owner = memo.and_then(|it| it.try_into().ok()).map(Key);
                 self.entries.push(Entry::Deposit {
                     token,

@@ -29,7 +29,7 @@ fn transfer(world: &World, to: Address, whole: u64) -> Bytes {
 }
 
 /// The calls that request and then make a transfer from the reserve.
-fn from_reserve(world: &World, to: Address, whole: u64) -> [Call; 2] {
+pub fn from_reserve(world: &World, to: Address, whole: u64) -> [Call; 2] {
     let (target, data, at) =
         (world.token().address, transfer(world, to, whole), world.vault.reserve);
     let schedule = scheduleCall { target, data: data.clone(), when: Default::default() };

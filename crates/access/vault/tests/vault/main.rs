@@ -25,5 +25,6 @@ macro_rules! on_both_chains {
 
 mod keys;
 mod lies;
+mod refills;
 mod restores;
 mod tokens;
