@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use alloy_primitives::keccak256;
 use alloy_sol_types::{SolCall, SolValue};
@@ -55,30 +55,36 @@ pub struct Chain {
     id: u64,
     token_bytecode: Bytes,
     modules: PathBuf,
-    _anvil: Option<Anvil>,
+    anvil: Option<Anvil>,
 }
 
 impl Chain {
     pub fn simulated() -> Self {
         let (node, token_bytecode) = (Simulated::new().node(), Simulated::token_bytecode());
-        Self {
-            node,
-            id: Simulated::CHAIN_ID,
-            token_bytecode,
-            modules: PathBuf::new(),
-            _anvil: None,
-        }
+        Self { node, id: Simulated::CHAIN_ID, token_bytecode, modules: PathBuf::new(), anvil: None }
     }
 
     pub fn anvil() -> Self {
         let (anvil, agent) = (Anvil::start(), ureq::Agent::config_builder().proxy(None).build());
         let node = Node::http(agent.into(), anvil.url.parse().unwrap());
         let (token_bytecode, modules) = (anvil::token_bytecode(), anvil::installed("node_modules"));
-        Self { id: node.chain_id().unwrap(), node, token_bytecode, modules, _anvil: Some(anvil) }
+        Self { id: node.chain_id().unwrap(), node, token_bytecode, modules, anvil: Some(anvil) }
     }
 
     pub fn steer(&self, method: &str, value: Value) -> Value {
+        if self.anvil.is_some() && ["evm_snapshot", "evm_revert"].contains(&method) {
+            self.wait_for_miner();
+        }
         self.node.ask(method, if value.is_null() { json!([]) } else { json!([value]) }).unwrap()
+    }
+
+    /// Anvil mines after it has answered, and loses a block if it is taken back meanwhile.
+    fn wait_for_miner(&self) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while self.steer("txpool_status", Value::Null)["pending"] != "0x0" {
+            assert!(Instant::now() < deadline, "anvil does not mine");
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
 
     pub fn mine(&self, blocks: u64) {
