@@ -50,6 +50,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A short reserve at the venue](short-reserves.md)
 - [Trying to break the gate and corrections](breaking-the-gate-and-corrections.md)
 - [A vault for ERC-20 tokens](the-vault.md)
+- [Trying to break the vault](breaking-the-vault.md)
 - [Trying to break observers, feed servers and sessions](breaking-observers-feeds-and-sessions.md)
 - [Many markets in one proposal](markets-in-batches.md)
 - [Bad debt that a repair leaves](shortfalls.md)

@@ -23,11 +23,13 @@ A prototype had shown that a Safe and an AccessManager suffice, with no contract
 
 ## Tests
 
-Twenty-four stories each run on both chains, with a ledger that has no replicas. One test follows the manual on real processes, again on both.
+The stories each run on both chains, with a ledger that has no replicas. One test follows the manual on real processes, again on both.
 
 The stories passed at their first run, so sixteen rules were taken out, one at a time. Fifteen each failed one or two stories on the simulated chain. The other was the check of the last final payment for `at_end`, which then got a story of its own.
 
 The first version checked the contracts' code and logs, and not their deployment. A founder's own constructor could have left the published code with a role that no log shows. The file now names the transactions that deployed them.
+
+[An independent check](breaking-the-vault.md) changed how a guardian judges a refill.
 
 The random story mixes restarts, reorgs, resends, late payments and restores to any backup. Seeds 1 to 41 balanced to the unit on the simulated chain, and seed 1 on anvil.
 

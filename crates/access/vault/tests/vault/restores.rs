@@ -10,6 +10,7 @@ use crate::world::*;
 on_both_chains! {
     a_restore_loses_a_deposit_and_two_withdrawals_of_which_one_runs_late,
     a_node_that_is_behind_does_not_end_the_reading,
+    a_restore_loses_a_change_of_signer_that_runs_late,
     a_chain_whose_clock_is_ahead_is_still_read_to_its_last_payment,
     kills_reorgs_resends_and_restores_change_no_balance,
 }
@@ -40,6 +41,32 @@ fn a_restore_loses_a_deposit_and_two_withdrawals_of_which_one_runs_late(chain: C
     world.settle();
     assert_eq!(PEOPLE.map(|it| world.free(it)), [955, 1_120].map(usd));
     assert_eq!(PEOPLE.map(|it| world.holds(address(it))), [WEALTH - 955, WEALTH - 1_120].map(usd));
+    world.assert_exact();
+}
+
+fn a_restore_loses_a_change_of_signer_that_runs_late(chain: Chain) {
+    let mut world = World::funded(chain);
+    world.withdraw("ann", 10);
+    let backup = world.home.clone();
+    world.vault.signers[2] = address("successor");
+    world.start_all();
+    world.start_signer(2, "successor");
+    world.chain.mine(8);
+    world.report();
+    world.withdraw("bob", 20);
+    world.report();
+    let lost = world.gate();
+
+    world.restore(&backup);
+    world.confirm_gate();
+    world.chain.mine(8);
+    world.report();
+    assert_eq!(world.carrier.as_mut().unwrap().round(&lost).unwrap(), 2);
+    world.settle();
+    world.reopen();
+    world.settle();
+    assert_eq!(PEOPLE.map(|it| world.free(it)), [990, 1_000].map(usd));
+    assert_eq!(PEOPLE.map(|it| world.holds(address(it))), [WEALTH - 990, WEALTH - 1_000].map(usd));
     world.assert_exact();
 }
 

@@ -17,6 +17,7 @@ on_both_chains! {
     what_arrives_short_or_names_nobody_is_parked,
     a_vault_that_shrinks_or_is_frozen_pays_nothing,
     a_crowded_block_spans_reports,
+    more_tokens_than_a_ledger_can_count_stop_no_withdrawal,
     a_restarted_carrier_outbids_its_own_payment,
 }
 
@@ -208,6 +209,17 @@ fn a_crowded_block_spans_reports(chain: Chain) {
     world.refill();
     assert_eq!(world.free("ann"), usd(415));
     world.assert_exact();
+}
+
+fn more_tokens_than_a_ledger_can_count_stop_no_withdrawal(chain: Chain) {
+    let mut world = World::funded(chain);
+    let (to, value) = (world.vault.reserve, world.token().raw(Amount(u64::MAX)));
+    world.set_balance(address("bob"), Amount(u64::MAX));
+    world.call_token("bob", transferCall { to, value });
+    world.settle();
+    world.withdraw("ann", 1_000);
+    world.refill();
+    assert_eq!(world.holds(address("ann")), usd(WEALTH));
 }
 
 fn a_restarted_carrier_outbids_its_own_payment(chain: Chain) {

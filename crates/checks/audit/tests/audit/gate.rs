@@ -376,3 +376,19 @@ fn a_debt_from_a_lost_transfer_is_a_shortfall_at_the_venue() {
     assert_eq!(page.shortfalls, [Shortfall { account, value: Usd::whole(200) }]);
     assert_eq!(gated.short(), Amount::ZERO);
 }
+
+#[test]
+fn parking_more_than_a_report_can_count_leaves_no_reserve_short() {
+    let mut gated = Gated::new();
+    let (to, reference) = ("nobody".to_owned(), String::new());
+    let items = vec![GateItem::Deposit { asset: DOLLARS, to, amount: Amount::MAX, reference }; 19];
+    let reserves = vec![GateReserve { asset: DOLLARS, held: Amount(u64::MAX), payable: None }];
+    let next = gated.gate().next_report();
+    let report = Box::new(GateReport { upto: next.after + 19, items, reserves, ..next });
+    for signer in [0, 2].map(|seat| key("signer", FIRST, seat)) {
+        gated.world.run(FIRST, &signer, Action::Attest { report: report.clone() }).unwrap();
+    }
+    gated.world.pass(3);
+    gated.outside.held.insert(DOLLARS, Amount(u64::MAX));
+    assert_eq!((gated.short(), gated.doubt()), (Amount::ZERO, None));
+}

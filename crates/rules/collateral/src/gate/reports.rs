@@ -78,7 +78,10 @@ impl Change<'_> {
         }
         for &GateReserve { asset, held, payable } in &report.reserves {
             let books = self.gate.books(asset);
-            books.surplus = held.wide() - books.owed(self.ledger.funds.minted(asset));
+            // Anyone can park more than a report can count, so its greatest amount means at least that.
+            let owed = books.owed(self.ledger.funds.minted(asset));
+            let held = if held.0 == u64::MAX { owed.max(held.wide()) } else { held.wide() };
+            books.surplus = held - owed;
             books.payable = payable;
         }
         self.gate.votes.clear();

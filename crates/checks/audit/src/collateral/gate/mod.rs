@@ -235,6 +235,10 @@ impl Collateral {
         for &GateReserve { asset, held, .. } in &report.reserves {
             let (supply, totals) = (self.supply_of(asset), gate.totals(asset));
             totals.reserve = wide(held) - (supply - totals.credited + totals.burned);
+            // The greatest amount stands for any that is greater.
+            if held.0 == u64::MAX {
+                totals.reserve = totals.reserve.max(totals.owed());
+            }
         }
         gate.votes.clear();
         (gate.progress.cursor, gate.progress.mark) = (report.upto, report.mark.clone());
