@@ -54,7 +54,7 @@ Taking its follower's word would let one liar put forged commands in the records
 ## What it gains
 
 `cascade` on 32 threads of a virtual EPYC, over the 38 s of the crash, from each thread's `schedstat` and `io`. This is the one run of five in which the host stole nothing, with observers at the usual priority.
-The earlier figures are from [other runs](where-the-time-goes.md), and were not alternated with these.
+The earlier figures are partly estimates, are from [other runs](where-the-time-goes.md), and were not alternated with these.
 
 | MB/s | Before | After |
 | --- | --- | --- |
@@ -69,6 +69,18 @@ The earlier figures are from [other runs](where-the-time-goes.md), and were not 
 
 The observers took 2.8 cores, against 3.7. A lock's p99 was 86 and 92 ms in the two quiet runs, which served 99.6 and 98.4%, so **no gain in latency was shown**. Their slowest 1% waited 20 ms for the home commit and over 50 for the venue's thread.
 
+Four later runs also had the same day's changes to liquidation, feeds and the governor, so their latency is no gain of this alone. All served at least 99.98%.
+
+| Observers | Cores stolen | Lock p99, ms | The device, MB/s | Observers' cores |
+| --- | --- | --- | --- | --- |
+| `--background` | 0.6 | 153 | 261 | 2.7 |
+| The usual priority | 0 | 55 | 280 | 2.8 |
+| `--background` | 0.2 | 52 | 274 | 2.8 |
+| The usual priority | 0.4 | 64 | 279 | 2.9 |
+
+So `--background` shows no gain now, and can probably go. In the first run the slowest 1% of locks waited 150 ms for their home commit. That was not traced.
+The probes are in `4f9086468` and `1ccdc5f4d`. No change here was timed alone, and letting 64 turns of copying wait for the recorder, in place of 8, was not timed at all.
+
 ## Counting
 
 Linux counts a whole unit of its cache as written when any byte of it is. Segments were filled in writes of 32 KiB, so a sync of 3,000 bytes counted as 35,500. With writes of 4 KiB it counts as 7,100, and takes the same time.
@@ -80,5 +92,6 @@ Linux counts a whole unit of its cache as written when any byte of it is. Segmen
 2. **Parts are twice their goal of 30.** New remembered results are about 22 of that, and are mostly hashes.
 3. **Zeros** are written only until a log has grown to its usual length, which is most of this drill.
 4. **Certifying** still takes 0.16 cores of a venue replica, as before: making differences costs what compressing and writing them saved. No function has a tenth of it. Drafting a record only if an account's positions changed might save a quarter.
-5. **`restart-in-crash` still fails.** In one run, on a host that stole a core and was shedding before the kill, it served 87%. The folders were open after 0.16 s, the states loaded after 0.89, and the log replayed after 2.12.
-   The load was 0.42 s to read rows, 0.10 to apply differences, 0.07 for the root and 0.13 for indexes. So checking parts once would gain 0.1 s at most, and was not built. Replay is execution, and binds.
+5. **`restart-in-crash` still fails,** with 93.5% served against 95, and an outage of 2.8 s, in one quiet run. An earlier one, which was shedding before the kill, served 87%. The folders were open after 0.17 to 0.33 s, the states loaded after 0.95, and the log replayed after 1.73.
+   The load was 0.35 s to read rows, 0.13 to apply differences, 0.07 for the root and 0.11 for indexes. Checking parts once would gain about 0.1 s, and was not built. Nor was a quicker replay.
+6. **Tests that fill a log or an uplink** must use bytes that do not repeat. Three that repeated one recipient failed or never ended once the log was compressed.
