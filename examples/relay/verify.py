@@ -144,6 +144,7 @@ MESSAGES = {
     ),
     "move_answered": record(lien=lien, deadline=u64, granted=boolean),
     "overtime": record(overtime=record(**{"from": u64}, heights=u64)),
+    "reserve": record(asset=u16, backed=decimal(integer(8, signed=True))),
 }
 
 CHECKPOINT = record(

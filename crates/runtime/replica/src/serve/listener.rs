@@ -175,16 +175,18 @@ pub(super) fn one_to_end<'a>(
 ) -> Option<u64> {
     let clients = || open.clone().filter(|it| it.identity.get().is_none());
     let by_silence = |it: &&Arc<Connection>| (it.has_subscriptions(), it.heard_at.load(Relaxed));
-    let idle = clients().min_by_key(by_silence).filter(|it| {
+    let mut counts = BTreeMap::from([(newcomer, 0)]);
+    clients().for_each(|it| *counts.entry(it.caller.source()).or_default() += 1);
+    // A newcomer has yet to do any work, so an address that has more must not replace it.
+    let larger = clients().filter(|it| counts[&it.caller.source()] >= counts[&newcomer]);
+    let idle = larger.min_by_key(by_silence).filter(|it| {
         let (has_subscriptions, heard_at) = by_silence(it);
         !has_subscriptions && (heard_at == 0 || now.saturating_sub(heard_at) > WORK_MICROS)
     });
     let leaving = idle.or_else(|| {
-        let mut counts = BTreeMap::from([(newcomer, 1)]);
-        clients().for_each(|it| *counts.entry(it.caller.source()).or_default() += 1);
         let (largest, count) = counts.iter().max_by_key(|(_, count)| **count)?;
         let its = clients().filter(|it| it.caller.source() == *largest);
-        its.min_by_key(by_silence).filter(|_| *count > counts[&newcomer])
+        its.min_by_key(by_silence).filter(|_| *count > counts[&newcomer] + 1)
     });
     leaving.map(|it| it.id)
 }

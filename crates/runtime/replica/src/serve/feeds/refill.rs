@@ -16,8 +16,9 @@ pub async fn earlier_blocks(
     ledger: client::Ledger,
     protocol: Protocol,
     window: watch::Receiver<Window>,
-    positions: Vec<u64>,
+    mut positions: Vec<u64>,
 ) -> Vec<BlockEvents> {
+    positions.dedup();
     let fetch = async {
         let (oldest, newest) = {
             let window = window.borrow();
