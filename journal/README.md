@@ -53,6 +53,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A vault for ERC-20 tokens](the-vault.md)
 - [Trying to break the vault](breaking-the-vault.md)
 - [Trying to break observers, feed servers and sessions](breaking-observers-feeds-and-sessions.md)
+- [Trying to break multiplexed feeds, final refusals and differences](breaking-feeds-refusals-and-differences.md)
 - [Many markets in one proposal](markets-in-batches.md)
 - [Bad debt that a repair leaves](shortfalls.md)
 - [One set of link keys for each ledger](one-set-of-keys.md)
