@@ -20,7 +20,8 @@ The check caught dropped and swapped updates and false refusals that were plante
 | An order with a receipt of block 0 never runs | 5,772, of which 1,920 were also sent into a block | 0 |
 | An order that ran is never finally refused | 5,443, of which 1,292 had another copy shed | 0 |
 | An acknowledged order is in the records | 34,000 | 0 |
-| Both observers end with the same records, with no gap, and no replica's hash differs | Five runs | 0 |
+| Both observers end with the same records, and no gap | Five runs | 0 |
+| No replica logs that its hash differs | Three of those, and the drill | 0 |
 
 Every role was killed and paused, and so were both feed servers with both observers. All five replicas and both observers were killed together 22 times, some within 0.2 s of a start.
 Replicas were emptied, and killed again as they rejoined. Backups were made from running replicas and observers, and the venue was restored from an observer's. That link was not repaired, so that run's audit left its claims unchecked. The other audits were clean.
