@@ -48,9 +48,12 @@ Every replica kept 10 s of events: 600 MB in `cascade`, and 1.4 GB in `worst-day
 A replica also keeps whatever a feed server that reads it has yet to take. It keeps all 10 s if no feed server or no observer is listed.
 If every feed server and every observer is down at once, a busy ledger's feeds that are over a second behind get snapshots.
 
+In one full-size `cascade` at `cbb258ffd`, the venue's replicas held 1.3 to 1.5 GB, where they had held 2.5. Other changes are in that too. The feed servers held 1.3 and 1.4 GB.
+One of them was killed at second 38, and the credit p99 of the next two seconds was 53 and 47 ms, against 44 before. How many feeds it had was not recorded.
+
 ## What is left
 
-- The window's saving is by arithmetic, and no move has been timed at full size.
+- A replica is still far over its goal of 800 MB, and feed servers keep their window uncompressed. No move of `worst-day`'s size has been timed.
 - Every replica still encodes every event, at 87 ns each, whether or not anyone reads it.
 - Conflated feeds ask a follower, once a second for each account. That does not scale by adding gateways.
 - A Rust client knows one gateway, so no drill loses one. The return of a lost gateway's clients has not been timed.

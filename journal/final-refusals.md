@@ -46,7 +46,23 @@ The client is told so for certain, and can sign again.
 
 ## Measured
 
-`flood --scale 0.15` through one gateway, with every process and the load on four cores of a machine whose load average was over 80. The senders themselves ran a second late, so this shows only how a starved deployment behaves.
+**`flood` as written,** at `cbb258ffd`, with everything on one machine of 32 threads. Every audit was clean, and every cancel that was sent by itself was served.
+The first column is the earlier run, on another day. Since then execution and the drill's signing have become cheaper too, and the gateways' script starts feed servers and runs its observers in the background.
+
+| | Gateways, before | Gateways, two runs | Direct, one run |
+| --- | --- | --- | --- |
+| Served, % (at least 20) | 9.7 | 20.2; 21.6 | 25.6 |
+| An order's answer, median, ms | 3,100 | 93; 90 | 28 |
+| The same, p99 (250) | 4,300 | **338; 251** | 94 |
+| A cancel, p99 (100) | | **293; 249** | 98 |
+| A lock, p99 (100) | | **193; 177** | 84 |
+
+**It passes directly, by 2 ms, and misses three limits through gateways.** The leader revoked about 400,000 batches in the first 17 s, and refused 700 without a signature. No order expired, and service was normal in the second second after the flood.
+
+What binds is the machine. The four gateways take 5.8 cores, and the leader's executing thread then waits for a core for 0.30 to 0.35 of the time, against 0.12 directly.
+So a block waits 100 ms for execution at p99. The gateways were not profiled at this size. They check the signature of every batch, although the leader sheds most.
+
+**A starved deployment.** `flood --scale 0.15` through one gateway, with every process and the load on four cores of a machine whose load average was over 80. The senders themselves ran a second late, so this shows only how a starved deployment behaves.
 Each is one run, with a clean audit. The two changes were not timed apart.
 
 | | Before (`edba49a66`) | After |
@@ -58,6 +74,7 @@ Each is one run, with a clean audit. The two changes were not timed apart.
 
 ## What is left
 
+- **`flood` through gateways on one machine** needs cheaper gateways, or clients that hold back orders while they are being shed. It has not been run with gateways on machines of their own.
 - **Only what the leader sheds is final at once.** An order that a starved gateway or the client's own connection sheds still needs a barrier and a list, which is probably why the times above stayed long.
   One that never left the client could be refused at once. A gateway could pass its own on unchecked, for the leader to revoke.
 - **Revocations have one ration for everyone,** as barriers do. Share both by connection.
