@@ -310,7 +310,7 @@ impl Pipeline {
         self.unchecked.senders.resume(restored.map(|it| it.id));
         let now = node.now();
         self.gathers_until.take_if(|until| *until <= now);
-        if self.unchecked.bytes() > IN_PLACE_BYTES_MAX {
+        if self.unchecked.bytes() > if host::experiment::on(3) && node.config.ledger != wire::LedgerId::VENUE { 16 << 10 } else { IN_PLACE_BYTES_MAX } {
             self.pool_until = now + POOL_TIME;
         }
         let is_idle = self.batches.is_empty() && self.attesting.is_empty();
@@ -321,11 +321,11 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            self.gathers_until = Some(now + if host::experiment::on(7) { 0 } else { BATCH_GAP });
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
-            let priority = if has_orders { Priority::Low } else { Priority::Normal };
+            let priority = if has_orders && !host::experiment::on(0) { Priority::Low } else { Priority::Normal };
             let own = node.clone();
             self.batches.push_back(node.host.compute_at(priority, move || {
                 let asked = Asked::send(&own, commands.iter().map(|it| &**it));

@@ -90,7 +90,7 @@ impl Checker {
         }
         let opened = self.open(bytes, false);
         if opened.commands.unattested.len() + QUORUM * opened.block.proofs.len()
-            > INLINE_SIGNATURES_MAX
+            > if host::experiment::on(3) { 48 } else { INLINE_SIGNATURES_MAX }
         {
             return self.on_pool(|checker| checker.check(opened));
         }
