@@ -1,5 +1,7 @@
 //! Markets and assets: their terms and prices.
 
+use std::hint::select_unpredictable;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
     Amount, Asset, AssetId, Doubt, FeeTier, FinePrice, MICRO, Market, MarketId, MarketStatus,
@@ -10,7 +12,7 @@ use super::funding::Funding;
 use super::marks::Marks;
 use super::pricing::Pricing;
 use super::quiet::Quiet;
-use crate::math::{clamp_unsigned, fine, mul_div_ceil, share_floor, worth_floor};
+use crate::math::{clamp_unsigned, fine, mul_div_ceil, narrow_floor, share_floor, worth_floor};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listings {
@@ -55,8 +57,13 @@ impl Listings {
         }
     }
 
+    #[inline(always)]
     pub fn market(&self, market: MarketId) -> Result<&MarketState, Refusal> {
-        self.markets.get(market.index()).ok_or(Refusal::UnknownMarket { market })
+        // `ok_or` would make a refusal for each order, and call its destructor.
+        match self.markets.get(market.index()) {
+            Some(found) => Ok(found),
+            None => Err(Refusal::UnknownMarket { market }),
+        }
     }
 
     pub fn asset(&self, asset: AssetId) -> Result<&AssetState, Refusal> {
@@ -144,10 +151,19 @@ impl MarketState {
     }
 
     /// The worst price for `side` that is within both `slippage` and the band of the mark.
-    #[inline]
+    #[inline(always)]
     pub fn worst_price(&self, side: Side, slippage: Rate) -> Price {
-        let room = share_floor(Usd(self.mark().wide()), slippage.min(self.terms.band));
-        self.beyond_mark(side, room.0)
+        let (mark, rate) = (self.mark(), slippage.min(self.terms.band));
+        let wide = || self.beyond_mark(side, share_floor(Usd(mark.wide()), rate).0);
+        if mark > Price::MAX || !(Rate::ZERO..=Rate::ONE).contains(&rate) {
+            std::hint::cold_path();
+            return wide();
+        }
+        let room = narrow_floor(mark.0, rate.0.cast_unsigned());
+        let (high, low) = (mark.0.wrapping_add(room), mark.0.wrapping_sub(room));
+        let price = select_unpredictable(side == Side::Buy, high, low).clamp(1, Price::MAX.0);
+        debug_assert_eq!(Price(price), wide());
+        Price(price)
     }
 
     /// The price that is `distance` worse than the mark for `side`, or better if that is negative.
@@ -160,17 +176,16 @@ impl MarketState {
     }
 
     /// Whether `price` is worse for `side` than any fill may be.
+    #[inline(always)]
     pub fn is_past_band(&self, side: Side, price: Price) -> bool {
         !is_within(side, price, self.worst_price(side, Rate::ONE))
     }
 }
 
 /// Whether `price` is no worse for `side` than `limit`.
+#[inline(always)]
 pub(crate) fn is_within(side: Side, price: Price, limit: Price) -> bool {
-    match side {
-        Side::Buy => price <= limit,
-        Side::Sell => price >= limit,
-    }
+    select_unpredictable(side == Side::Buy, price <= limit, price >= limit)
 }
 
 impl AssetState {
