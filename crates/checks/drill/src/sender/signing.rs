@@ -53,7 +53,8 @@ pub fn disposable(key: SecretKey) -> SecretKey {
     let expanded = Sha512::digest(key.seed());
     let secret = clamp_integer(*expanded.first_chunk().expect("SHA-512 has 64 bytes"));
     let (secret, public) = (Scalar::from_bytes_mod_order(secret), key.public());
-    key.with_signer(move |message| {
+    key.clone().with_signer(move |message| {
+ if host::experiment::on(6) { return key.sign(message); }
         let (nonce, point) = NONCES.with_borrow_mut(Nonces::take);
         let hash = Sha512::new().chain_update(point.0).chain_update(public.0).chain_update(message);
         let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.finalize().into()) * secret;

@@ -330,7 +330,7 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            self.gathers_until = Some(now + BATCH_GAP);
+            self.gathers_until = Some(now + if self.is_ahead() { 3 * BATCH_GAP } else { BATCH_GAP });
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
@@ -345,9 +345,10 @@ impl Pipeline {
         }
     }
 
+    fn is_ahead(&self) -> bool { host::experiment::on(5) }
     fn has_gathered_enough(&self) -> bool {
         let bytes = self.unchecked.bytes();
-        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= BATCH_COMMANDS_ENOUGH;
+        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= BATCH_COMMANDS_ENOUGH << usize::from(self.is_ahead());
         bytes >= BATCH_BYTES_MAX || is_due && bytes >= self.batches.len() * BATCH_BYTES_MIN
     }
 
