@@ -63,7 +63,7 @@ impl Wiring {
             let mut switch = Switch::new(Conditions::default());
             let line = format!("--drill={}", switch.listen(&Host::real()).await?);
             // An untimed drill may share a full machine, on which they would get no time at all.
-            let yields = matches!(process, Process::Observer(..)) && !untimed;
+            let yields = matches!(process, Process::Observer(..)) && !untimed && std::env::var("TW_BG").is_ok_and(|it| it == "1");
             let background = yields.then(|| "--background".to_owned());
             wiring.cluster.set_arguments(process, [line].into_iter().chain(background));
             wiring.switches.insert(process, switch);
