@@ -241,8 +241,8 @@ impl Balancer {
         }
         let deployment = fixtures::deployment(1);
         let view = match query {
-            Query::Account { .. } => View::Account(Box::default()),
-            Query::Holdings { .. } => View::Holdings(Holdings::default()),
+            Query::Account { .. } | Query::AccountPart { .. } => View::Account(Box::default()),
+            Query::Holdings { .. } | Query::HoldingsPart { .. } => View::Holdings(Holdings::default()),
             Query::Unacknowledged { .. } => View::Unacknowledged(vec![]),
             Query::Ledger => View::Ledger(Box::new(LedgerView {
                 replicas: deployment.ledgers[ledger.index()].replicas.clone(),
