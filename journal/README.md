@@ -65,6 +65,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Replicas that go back unnoticed, or lie](unnoticed-rollbacks.md)
 - [A replacement is an empty disk](replacing-a-replica.md)
 - [A leader that lies about time](lying-leader.md)
+- [Trying to break time and reserves](breaking-time-and-reserves.md)
 - [A ledger that is ahead of its clocks](clock-offset.md)
 - [A read that was right, and a day old](old-state-after-a-stop.md)
 - [A standby at another site](standby.md)

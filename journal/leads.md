@@ -40,6 +40,7 @@ Replicas:
 - With a wrong MTU, a real relay's stalls come about 12 s apart, so the leader moves after 28 to 40 s where the simulated test takes under 15.
 - With syncs of 3 s, a handover's election often takes several rounds.
 - A leader that logs a falling version still stops every replica.
+- A liar may be able to restart three followers at will, by announcing an unreadable block as committed and then replacing it. They would then believe the offset that it has logged.
 - Signing costs the leader's serving thread 0.8 µs a receipt, or 2 µs in JSON, in a test build. `cascade` has not been timed through gateways with and without it. Before 500,000 orders a second, it needs fewer allocations or the pool.
 
 Clients and tools:

@@ -14,7 +14,7 @@ The fix must never stall an honest ledger. That is the hard part, since an hones
 | A block raises the height by one at most | Logs 864,000 empty blocks, which is a day |
 | And only a `pace` after the last raise, by the stamps | Races the stamps too |
 | And no block is stored whose stamp is far ahead | Holds the stamps back for an hour under fresh echoes, and then catches up at once. The venue's bound is an hour too low |
-| **And no checkpoint is signed whose block arrived late** | Gains twice the tolerance, and 0.2% of the time since the echo |
+| **And no checkpoint is signed whose block arrived late** | Gains twice the tolerance, and 0.2% of the time for which it has led |
 
 The check comes before storing, because a liar can announce a commit that nobody acknowledged. Lateness goes by arrival and not by execution, or a follower that is merely slow would stop signing.
 

@@ -85,6 +85,22 @@ fn a_dead_feed_frees_no_debtor_and_costs_the_fund_nothing() {
 }
 
 #[test]
+fn a_short_reserve_frees_no_debtor_at_its_lapse_or_at_its_liens_end() {
+    for backed in ["0", "0.5", "0.9999"] {
+        let mut desk = usual().with_overtime();
+        let lien = desk.lock_for('A', USD, "1000", minutes(50));
+        desk.lose('A', 200);
+        desk.inbox.push((lien.ledger, Message::Reserve { asset: USD, backed: n(backed) }));
+        desk.pass(minutes(55));
+        assert_eq!(seized(&desk), [], "{backed}");
+        assert!(desk.claimed('A') >= n("200"), "{backed}");
+        skip_to_before_the_end(&mut desk, minutes(33));
+        desk.pass(minutes(34));
+        assert_eq!((desk.margin('A').balance, desk.claimed('A')), (n("0"), n("0")), "{backed}");
+    }
+}
+
+#[test]
 fn a_wrong_report_holds_no_units() {
     let (mut desk, lien) = debtor_on_a_dead_feed(8_000);
     desk.dead_feeds = false;

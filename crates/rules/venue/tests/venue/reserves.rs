@@ -59,6 +59,34 @@ fn it_liquidates_nobody_and_shelters_nobody() {
 }
 
 #[test]
+#[should_panic = "its loss rests on the missing share"]
+fn a_position_that_is_opened_in_the_doubt_is_closed_within_the_backed_share() {
+    let mut desk = usual();
+    desk.lock('A', USD, "10300");
+    desk.lock('B', FERRO, "10000000");
+    back(&mut desk, "0.1");
+    desk.tick();
+    desk.cross('A', 'B', "100");
+    for mark in ["96", "92", "88", "84"] {
+        desk.report_marks(&[mark]);
+        desk.finish_work();
+    }
+    assert_eq!(desk.listings().markets[0].mark, Some(n("84")));
+    assert!(desk.position('A') < n("100"), "its loss rests on the missing share");
+}
+
+#[test]
+fn a_debtor_gets_home_nothing_that_its_debt_needs_at_the_backed_share() {
+    let mut desk = usual();
+    let lien = desk.lock('A', USD, "1000");
+    desk.lose('A', 200);
+    back(&mut desk, "0.5");
+    desk.tick();
+    assert!(desk.release('A', lien, Some("601")).is_err());
+    assert!(desk.release('A', lien, None).is_ok_and(|it| it <= n("600")));
+}
+
+#[test]
 fn a_suspect_price_hides_no_short_reserve() {
     let mut desk = usual();
     desk.lock('A', USD, "1000");

@@ -134,9 +134,11 @@ impl Clocks {
     }
 
     pub fn opinion(&mut self, (executed, offset): Executed, now: Now) -> Opinion {
-        // A block that is committed cannot be refused. This one came from the disk or in a snapshot.
+        // A block that is committed cannot be refused. This one came from the disk or in a snapshot, or the
+        // clock has been set back. Its stamp may be a tolerance past every peer's clock, which a liar could repeat.
         if executed.since(self.clock(now)) > self.tolerance {
-            self.set(executed, now);
+            let slack = if self.has_agreed { self.tolerance.0 } else { 0 };
+            self.set(Stamp(executed.0 - slack), now);
         }
         let guess = (!self.has_agreed).then(|| now.wall.after(offset).max(executed));
         Opinion { clock: self.clock(now), guess }

@@ -97,6 +97,18 @@ impl Liar {
         heard.find(|it| it.bytes[0] == kind).expect("an answer").bytes.to_vec()
     }
 
+    /// Tells `seats` that its clock reads `stamp`.
+    pub async fn tell_time(&self, seats: &[usize], stamp: Stamp) {
+        let term = self.consensus.status().borrow().term;
+        let ask_clock = encode(&(3_u8, term, 0_u64, Some(stamp)));
+        seats.iter().for_each(|it| self.consensus.send(*it as u8, ask_clock.clone().into()));
+        pass(100).await;
+    }
+
+    pub fn leads(&self) -> bool {
+        self.consensus.status().borrow().leading.is_some()
+    }
+
     /// Proposes an empty block for each stamp and height, all at once.
     pub async fn log_times(&self, times: impl IntoIterator<Item = (Stamp, Height)>) {
         let term = self.consensus.status().borrow().leading.unwrap();

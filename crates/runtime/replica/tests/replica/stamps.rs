@@ -71,6 +71,32 @@ async fn heights_that_a_leader_has_saved_up_get_no_signature_until_they_are_curr
     assert_eq!(liar.count_signatures(), 4);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_sets_two_followers_back_after_each_block_gains_one_tolerance() {
+    let mut group = Group::home().await;
+    let liar = Liar::take_over(&mut group).await;
+    let (start, (near, far)) = (tokio::time::Instant::now(), liar.honest.split_at(2));
+    let time = || liar.last.stamp.after(Span(start.elapsed().as_micros() as u64));
+    // In ten minutes, two followers' clocks follow it over a second ahead of the others'.
+    for _ in 0..120 {
+        liar.tell_time(near, time().after(Span::seconds(10))).await;
+        liar.tell_time(far, time()).await;
+        pass(4_800).await;
+    }
+    far.iter()
+        .for_each(|it| group.world.cut(&group.seats[liar.seat].machine, &group.seats[*it].machine));
+    let mut stamp = time().after(Span::seconds(1));
+    for _ in (0..20).take_while(|_| liar.leads()) {
+        stamp = stamp.after(Span::seconds(30));
+        liar.log_times([(stamp, liar.last.height)]).await;
+        for _ in 0..3 {
+            liar.tell_time(near, Stamp(time().0 - Span::seconds(29).0)).await;
+        }
+    }
+    let lead = group.status(near[0]).await.unwrap().executed.stamp.since(time());
+    assert!(lead > Span(0) && lead <= Span::seconds(32), "{lead}");
+}
+
 /// Whether some replica gathers a new certificate within a second.
 async fn makes_certificates(group: &Group) -> bool {
     let count = async || {

@@ -108,3 +108,66 @@ fn a_follower_keeps_up_with_a_leader_whose_clock_drifts_for_a_month() {
         }
     }
 }
+
+/// Tells the first two followers for so many seconds that the time is a little later, and the others the truth.
+fn spread_for(seconds: u64) -> [Clocks; 4] {
+    let mut all = [0, 1, 2, 3].map(follower);
+    for now in (10..=seconds).step_by(10).map(now) {
+        for (seat, clocks) in all.iter_mut().enumerate() {
+            let stamp = if seat < 2 { clocks.clock(now).after(Span::seconds(1)) } else { now.wall };
+            assert!(clocks.agrees_with(stamp, now));
+        }
+    }
+    all
+}
+
+/// Those two and the liar are a quorum. They store a block at the edge of their tolerance, and are then
+/// set back to the others' clocks, which leaves that block too far ahead of them.
+#[test]
+fn a_leader_that_sets_two_followers_back_behind_its_last_block_gains_nothing() {
+    let (mut all, mut lasts) = (spread_for(600), [(at(600), Span(0)); 4]);
+    for now in (601..=720).map(now) {
+        let stamp = all[0].opinion(lasts[0], now).clock.after(TOLERANCE);
+        for seat in 0..2 {
+            assert_eq!(all[seat].judge_lead(LEADER, stamp, lasts[seat], now), Right);
+            lasts[seat].0 = stamp;
+            for peer in (0..4).filter(|it| *it != seat) {
+                let opinion = all[peer].opinion(lasts[peer], now);
+                all[seat].hear(peer as Seat, Some(opinion), now.boot, now.boot);
+            }
+            let early = Stamp(now.wall.0 - TOLERANCE.0);
+            assert_eq!(all[seat].judge_lag(LEADER, early, true, now), Right);
+            all[seat].opinion(lasts[seat], now);
+        }
+    }
+    let lead = lasts[0].0.since(at(720));
+    assert!(lead.0 <= TOLERANCE.0 + Span::seconds(720).0 / SLEW_ONE_IN, "{lead}");
+}
+
+/// A snapshot needs two signatures, so each pair can be sent the blocks that only the other has stored.
+#[test]
+fn a_leader_that_sends_each_pair_of_followers_the_others_snapshot_gains_nothing() {
+    let (mut all, mut last) = (spread_for(1_800), (at(1_800), Span(0)));
+    for second in 1_801..=1_920 {
+        let (storing, loading) = if second % 2 == 1 { (0, 2) } else { (2, 0) };
+        let stamp = all[storing].opinion(last, now(second)).clock.after(TOLERANCE);
+        for seat in [storing, storing + 1] {
+            assert_eq!(all[seat].judge_lead(LEADER, stamp, last, now(second)), Right);
+        }
+        last.0 = last.0.max(stamp);
+        for seat in [loading, loading + 1] {
+            all[seat].opinion(last, now(second + 1));
+        }
+    }
+    let lead = last.0.since(at(1_920));
+    assert!(lead.0 <= TOLERANCE.0 + Span::seconds(1_920).0 / SLEW_ONE_IN, "{lead}");
+}
+
+/// The ledger keeps true time with the other two until then, so the venue's bound has a new echo.
+#[test]
+#[should_panic = "two followers stored it"]
+fn a_leader_that_has_led_for_a_day_cannot_jump_by_two_minutes() {
+    let (mut all, last) = (spread_for(86_400), (at(86_400), Span(0)));
+    let verdicts = [0, 1].map(|seat| ask_all(&mut all, seat, at(86_520), last, now(86_400)));
+    assert_eq!(verdicts, [Wrong; 2], "two followers stored it");
+}
