@@ -15,12 +15,15 @@ A liar first draws two followers a second ahead, which takes ten minutes. It the
 A follower that has kept time now goes only to a tolerance before that stamp. It still objects to no committed block, and passes no peer's clock. One that has just started takes the stamp itself, as before.
 The earlier test of pushing followers never set one back, and kept the executed stamp within a tolerance of the slowest.
 
+**Two replicas that joined with empty disks took a liar's clock. This is fixed.** A replica with no state took any stamp, as one does before version 6, and kept that clock afterwards.
+Two such joins at any time in one term let the liar add 48 hours in one block, on real replicas. A replica now takes no clock until it has a state.
+
 These remain, and are [known issues](../docs/known-issues.md):
 
 | Find | Shown by | Why it is not fixed |
 | --- | --- | --- |
 | Each follower slews by itself, so two can be drawn ahead while the ledger keeps true time with the others. The gain is 0.2% of the liar's term, and not of the echo's age | A test | Followers would have to compare clocks while they agree with their leader. It takes ten days to use up a seizure window |
-| A replica with no state yet, or with one from before version 6, takes any stamp as its clock | Reading | The liar chooses the snapshot too, so it must learn from its peers that stamps are checked |
+| A replica whose state is from before version 6 takes any stamp as its clock | Reading | The liar chooses the snapshot too, so it must learn from its peers that stamps are checked |
 | A late block's handover of keys is signed | The first journal entry, though the guarantee did not say so | A handover that is never signed would stop the link |
 | A position that is opened while a reserve is short is liquidated by the whole price. With a tenth backed, $1,030, it lost $1,600 and stayed open | A test | Liquidating by the backed share would let a false report close positions |
 

@@ -68,6 +68,11 @@ impl Stamps {
         Now { boot: self.clock.boot_micros(), wall: Stamp(self.clock.wall_micros()) }
     }
 
+    /// Until then it stores no block and cannot tell whether stamps are checked, so it takes no leader's clock.
+    fn has_state(&self) -> bool {
+        self.head.borrow().is_some()
+    }
+
     /// There is none before version 6, when a peer may be of a release that cannot be asked.
     fn executed(&self) -> Option<Executed> {
         let head = self.head.borrow();
@@ -88,7 +93,9 @@ impl Stamps {
             return [Verdict::Right; 2];
         }
         let Some(last) = self.executed() else {
-            clocks.adopt(stamp, is_present, now);
+            if self.has_state() {
+                clocks.adopt(stamp, is_present, now);
+            }
             return [Verdict::Right; 2];
         };
         self.disagreement.send_replace(());
@@ -109,7 +116,7 @@ impl Stamps {
             Verdict::Wrong => state.behind = Some((term, first, now)),
             Verdict::Unsure => {}
         }
-        lead == Verdict::Right
+        lead == Verdict::Right && self.has_state()
     }
 
     /// Whether a follower may sign the checkpoints of the block at `position`.

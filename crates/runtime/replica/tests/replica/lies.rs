@@ -98,11 +98,10 @@ impl Liar {
     }
 
     /// Tells `seats` that its clock reads `stamp`.
-    pub async fn tell_time(&self, seats: &[usize], stamp: Stamp) {
+    pub fn tell_time(&self, seats: &[usize], stamp: Stamp) {
         let term = self.consensus.status().borrow().term;
         let ask_clock = encode(&(3_u8, term, 0_u64, Some(stamp)));
         seats.iter().for_each(|it| self.consensus.send(*it as u8, ask_clock.clone().into()));
-        pass(100).await;
     }
 
     pub fn leads(&self) -> bool {

@@ -79,9 +79,9 @@ async fn a_leader_that_sets_two_followers_back_after_each_block_gains_one_tolera
     let time = || liar.last.stamp.after(Span(start.elapsed().as_micros() as u64));
     // In ten minutes, two followers' clocks follow it over a second ahead of the others'.
     for _ in 0..120 {
-        liar.tell_time(near, time().after(Span::seconds(10))).await;
-        liar.tell_time(far, time()).await;
-        pass(4_800).await;
+        liar.tell_time(near, time().after(Span::seconds(10)));
+        liar.tell_time(far, time());
+        pass(5_000).await;
     }
     far.iter()
         .for_each(|it| group.world.cut(&group.seats[liar.seat].machine, &group.seats[*it].machine));
@@ -90,11 +90,33 @@ async fn a_leader_that_sets_two_followers_back_after_each_block_gains_one_tolera
         stamp = stamp.after(Span::seconds(30));
         liar.log_times([(stamp, liar.last.height)]).await;
         for _ in 0..3 {
-            liar.tell_time(near, Stamp(time().0 - Span::seconds(29).0)).await;
+            liar.tell_time(near, Stamp(time().0 - Span::seconds(29).0));
+            pass(100).await;
         }
     }
     let lead = group.status(near[0]).await.unwrap().executed.stamp.since(time());
     assert!(lead > Span(0) && lead <= Span::seconds(32), "{lead}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_followers_that_join_a_liar_with_empty_disks_do_not_take_its_clock() {
+    let mut group = Group::home().await;
+    let liar = Liar::take_over(&mut group).await;
+    pass(10_000).await;
+    let lie = liar.last.stamp.after(Span::hours(48));
+    for &seat in &liar.honest[..2] {
+        group.seats[seat].kill();
+        group.seats[seat].machine.restore_disk(&Default::default());
+        group.seats[seat].start();
+        for _ in 0..700 {
+            liar.tell_time(&[seat], lie);
+            pass(1).await;
+        }
+    }
+    liar.log_times([(lie, liar.last.height)]).await;
+    pass(3_000).await;
+    let executed = group.status(liar.honest[0]).await.unwrap().executed.stamp;
+    assert!(liar.last.stamp < executed && executed < lie, "{executed:?}, {lie:?}");
 }
 
 /// Whether some replica gathers a new certificate within a second.
