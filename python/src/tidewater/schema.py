@@ -675,6 +675,10 @@ class GateView(Model):
     books: list[GateBooks]
     calls: list[str] = []
     """The calls that wait for a slot."""
+    digest: str
+    """A running hash of every deposit and used slot that it has taken."""
+    heard: list[Json]
+    """In the order of the terms' signers."""
     progress: GateProgress
     slots: list[GateSlot]
     """From `next_slot` on, in order."""
