@@ -35,3 +35,37 @@ These are single runs of `edba49a6`, with no gateways or faults. Both audits wer
 - **Liquidation takes about 0.4 s of each second** on a quiet follower, by subtraction.
 - **A lagging follower no longer collapses the feeds.** One was seconds behind late in the crash, and no replica had a subscriber. But at about second 80 every client left one feed server, and credits showed up to 8 s late while 444,000 feeds moved.
 - **A slow leader gave way once,** during the loading.
+
+## After it
+
+These are of `9a67ea1c`, on another set of machines, whose hosts took up to 3.9 threads from a replica's. So they cannot be compared with the runs above. They are in order, and every audit was clean.
+
+| Scenario | Served, % | Lock to margin p50; p99, ms | Order p50; p99, ms | Proof p99, ms | Slowest seizure, s |
+| --- | --- | --- | --- | --- | --- |
+| `worst-day`, with a follower paused for 2 s | **42.2** | 66; **1,655** | 33; 231 | 1,712 | 1.7 |
+| `cascade` | 100 | 33; **123** | 29; 324 | 108 | 1.2 |
+| `worst-day` | **52.6** | 95; **379** | 56; 230 | 377 | 1.4 |
+| `worst-day` through 15 gateways, with 200,000 connections and a zone lost | **41.2** | 92; **25,428** | 102; never | 350 | 1.6 |
+
+A run of `edba49a6` between the second and the third was ended by mistake at second 49. Until then it served 210,000 to 310,000 orders a second, and the runs beside it 80,000 to 370,000.
+**So these machines show no gain from the shorter paths,** although the benchmark does.
+
+- **The leader still binds.** Late in the crash it executed for 0.89 of each second on three threads, and waited for a core for 0.21. Quiet followers needed 0.45 to 0.61 on four. Its other threads and the tunnel take 3.5 of its 8.
+  It did not give way, since any successor would carry the same load.
+- **Liquidation is no smaller here.** There were 0.95 to 1.13 million seizures, against 1.08 million before. The benchmark's 39% fewer did not show, probably because a debt now waits only 300 ms.
+- **Proofs waited for a block** for up to 2 s in the first run, while the leader served under 15,000 orders a second. Seizures' results and locks were then about 50,000 messages a second. That was not traced further.
+- **Feeds kept up in that run.** The slowest 1% of locks took 38 ms from their venue block's cut to the trader, with the paused follower and another that was far behind. In the third run they took 461 ms.
+
+### Through gateways
+
+Ten more machines of 8 threads held the gateways, two to a machine, and more senders. The leader's machine and one with a replica of each collateral ledger were cut off for 25 s, from second 48. No gateway was lost, and no power.
+
+Before the cut, credits showed in 110 to 170 ms at p99 under the full load, and refusals took 200 to 850 ms. The outage was 243 ms. [An earlier run](losing-a-zone.md) served 26%, with 17 million unknown outcomes against 12,858 here.
+But about a twelfth of the lien operations waited for as long as the cut lasted. The slowest locks spent 7 s before their home block and 7 s before their feed, and 346,000 calls ended as `unreachable`.
+That was not traced. Two hosts took 1.8 and 3.9 threads from followers meanwhile, so the venue had only two sound replicas. A gateway used 1.1 cores and 1 GB.
+
+## What stands in the way
+
+1. **Eight threads are four cores,** and a leader needs about 3.5 threads beside execution. Signature checks, sending the log and shedding would have to leave its machine, or cost half as much.
+2. **Execution.** A quiet follower needs half of each second for a quarter of the orders and all of the liquidation. All orders would take it past a whole second.
+3. **Clients or gateways that wait for a replica that is cut off.** Trace this first, on one machine with a partition.

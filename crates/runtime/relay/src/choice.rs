@@ -29,10 +29,8 @@ pub(crate) struct Choice {
     random: Random,
     /// A link is late once its lag is past this, which leaves time to take it up before it is stale.
     lag_max: Duration,
-    /// How long news shows this relay to be of use.
+    /// How long news shows this relay to be of use, and how long a trial lasts.
     lately: Duration,
-    /// How long a link that is still late keeps another from being tried.
-    trial: Duration,
     retried_at: Option<Instant>,
 }
 
@@ -57,8 +55,8 @@ impl Choice {
     pub fn new(ledgers: &[LedgerId], protocol: &Protocol, random: Random) -> Self {
         let stale_after = Duration::from(protocol.stale_after);
         let links = ledgers.iter().map(|ledger| (*ledger, Link::default())).collect();
-        let (lag_max, lately, trial) = (stale_after * 3 / 8, 2 * stale_after, stale_after / 2);
-        Self { links, random, lag_max, lately, trial, retried_at: None }
+        let (lag_max, lately) = (stale_after * 3 / 8, 2 * stale_after);
+        Self { links, random, lag_max, lately, retried_at: None }
     }
 
     pub fn carries(&self, ledger: LedgerId) -> bool {
@@ -106,11 +104,10 @@ impl Choice {
 
     fn take_up_needy(&mut self) {
         let now = Instant::now();
-        // When many relays start together, each rescues its first links, so those count for little.
-        let helped = self.count(|it| self.is_useful(it) || it.recent_rescues() > 0);
-        let room = (TRIALS_MIN + self.count(|it| self.is_useful(it))).max(helped + 1);
+        // A first rescue earns no room. After an election at the venue, every relay makes some.
+        let room = TRIALS_MIN + self.count(|it| self.is_useful(it));
         let is_fruitless = |it: &Link| it.since.is_some() && it.is_needy() && !self.is_useful(it);
-        let is_on_trial = |it: &Link| it.since.is_some_and(|since| since.elapsed() < self.trial);
+        let is_on_trial = |it: &Link| self.is_recent(it.since);
         let trials = self.count(|it| is_fruitless(it) && is_on_trial(it));
         let mut failed = self.shuffled(|it| is_fruitless(it) && it.is_late() && !is_on_trial(it));
         failed.sort_by_key(|ledger| Reverse(self.links[ledger].since));

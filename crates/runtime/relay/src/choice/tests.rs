@@ -114,8 +114,8 @@ async fn a_link_whose_relays_stop_just_after_other_ledgers_went_down_waits_one_t
     let relay = &mut Model::new(1).relays[0];
     let last = LedgerId(LEDGERS);
     let report = |lag| [LinkRelays { peer: last, relays: 1_000, lag: Some(lag) }];
-    for lag in [0, 0, 1, 1, 1, 1].map(Span::seconds) {
-        relay.revise(&report(lag));
+    for round in 0..=20 {
+        relay.revise(&report(Span::seconds((round >= 2).into())));
         tokio::time::advance(ROUND).await;
         assert!(relay.carries(last) || ledgers().filter(|it| relay.carries(*it)).count() <= 3);
     }
@@ -125,15 +125,15 @@ async fn a_link_whose_relays_stop_just_after_other_ledgers_went_down_waits_one_t
 #[tokio::test(start_paused = true)]
 async fn relays_that_work_only_while_it_is_there_soon_delay_nothing() {
     let relay = &mut Model::new(1).relays[0];
-    let (mut lags, mut rounds_late) = (vec![Span(0); LEDGERS.into()], 0);
+    let (mut lags, mut late) = (vec![Span(0); LEDGERS.into()], vec![]);
     for _ in 0..3_000 {
         tokio::time::advance(ROUND).await;
         for (ledger, lag) in ledgers().zip(&mut lags) {
             *lag = if relay.carries(ledger) { Span(0) } else { Span(lag.0 + Span::from(ROUND).0) };
         }
-        rounds_late += lags.iter().filter(|lag| **lag > Span::seconds(2)).count();
+        late.push(lags.iter().filter(|lag| **lag > Span::seconds(2)).count());
         let link = |(peer, lag): (_, &Span)| LinkRelays { peer, relays: 1_000, lag: Some(*lag) };
         relay.revise(&Vec::from_iter(ledgers().zip(&lags).map(link)));
     }
-    assert_eq!(rounds_late, 0);
+    assert_eq!(late[50..].iter().sum::<usize>(), 0);
 }
