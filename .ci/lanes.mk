@@ -11,10 +11,10 @@ rust_clusters python aged_python typescript interfaces anvil: $(COMPILED)
 aged_rust planted: rust_clusters
 rolling: aged_rust
 checker: typescript
-drills: python aged_python
+drills large_accounts: python aged_python
 
 LANES := $(COMPILED) lint rust rust_clusters python aged_python typescript interfaces aged_rust \
-  rolling planted checker drills anvil
+  rolling planted checker drills large_accounts anvil
 .DEFAULT_GOAL := all
 .PHONY: all $(LANES)
 all: $(LANES)

@@ -87,3 +87,8 @@ The last catches a liar that keeps two followers on a slow branch and races the 
 - A liar that announces the right time and stamps its blocks late gets no signatures, but keeps its place.
 - A key handover is signed with a later block, so its own block's lateness does not count.
 - The simulator's liar strikes only after the other faults have healed, and never forks.
+
+## A replica that is catching up cannot object
+
+Seed 6493 stalled an honest ledger for good. Two replicas had stored a block from a clock that had stepped ahead, and the other three objected. But one of those was catching up, and could not help to elect another of them.
+So only the first two could lead, and each was refused in turn. A replica now gives no opinion until it is sound, and counts as down meanwhile.

@@ -41,3 +41,16 @@ A listener now accepts one connection in each round of its other work, and a fol
 
 With 15 relays the drill served every order for the 30 s that it ran, before a script's time limit ended it. Its eight sending threads were nearly full, since each talks to 150 ledgers, so its times say little.
 The leader used 0.7 of a core for connections and 0.4 for proofs, of which 2,900 came each second. Its governor estimated 1.02 s of execution a second, where 0.40 was real.
+
+## Relays that only pretend, against a crowd
+
+An [independent check](breaking-feeds-refusals-and-differences.md) found that relays which work only while an honest one is there kept 150 links late for 73% of the time. The first cure counted every link that came back on time
+towards a relay's room for more, and cut a trial to a second (`dff56d7c`). In the model no link then lagged by 2 s. On the machines it was much worse, since after any hiccup every relay joined every link that was still late.
+
+| Relays, with that cure and paced accepts | Result |
+| --- | --- |
+| 150, started at once | 148 links were fresh after 25 s. But the leader was full, and gave way five times in a minute for being out of reach |
+| 15, and 135 more over nine seconds | 17 terms in three minutes |
+| 15 | One election, and then 4,050 connections for good |
+
+So a link counts only from its second rescue, and a trial lasts 4 s again. In the model the pretenders then delay proofs for the first 10 s, and never after.

@@ -18,7 +18,7 @@ use crate::raft::Raft;
 use crate::recovery::{lineage, rejoin, rollback};
 use crate::service::{Caller, Service};
 use crate::snapshots::shortcut;
-use crate::{Note, Position, Screened, Seat, Status};
+use crate::{Note, Position, Readiness, Screened, Seat, Status};
 
 impl Service {
     pub fn note(&self, from: Seat, bytes: Bytes) {
@@ -66,7 +66,10 @@ impl Service {
                 pass_trial(&self.node, bytes, within).await.then_some(Response::Done)
             }
             (Request::Opinion, _) => {
-                self.node.signs.screen.get().and_then(|it| it.opinion()).map(Response::Piece)
+                // Those who refuse a leader must be able to elect another, which takes a free vote.
+                let is_sound = self.node.role.status().readiness == Readiness::Sound;
+                let screen = self.node.signs.screen.get().filter(|_| is_sound);
+                screen.and_then(|it| it.opinion()).map(Response::Piece)
             }
             (Request::Probe(bytes), _) => Some(Response::Piece(bytes)),
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
