@@ -54,3 +54,7 @@ towards a relay's room for more, and cut a trial to a second (`dff56d7c`). In th
 | 15 | One election, and then 4,050 connections for good |
 
 So a link counts only from its second rescue, and a trial lasts 4 s again. In the model the pretenders then delay proofs for the first 10 s, and never after.
+
+With that (`68657bcd`), 15 relays and then 135 more left all 150 links fresh, in one term, with about 2,060 connections. The drill loaded its 186,000 accounts with a clean audit,
+but a sender's tunnel was full and its connection to the conductor timed out, so nothing was measured. **Killing the venue's leader then cost five elections in 35 s,** with no load.
+Each successor held 2,700 to 5,000 connections, and gave way for being out of reach.

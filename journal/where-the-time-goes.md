@@ -102,9 +102,27 @@ With `--background` built in, `b09065c9` alternated with release 0.4.0 on a quie
 | Slowest seizure, ms | 959; 795; 942 | 983; 975; 975 |
 | The product's cores | 16.0; 16.6; 16.3 | 19.2; 18.2; 18.8 |
 
-## What stands in the way
+## With short rows, lazy observers and a mended governor
 
-1. **Processors.** About 25 of 32 threads are busy, on what are probably 16 cores. Observers repeat the signature checks and the unsaved cuts, which they need not. The collateral ledgers take 5 cores for 6,000 operations a second.
-2. **The venue's thread.** Half of the slowest locks' time is there. Execution still takes 0.58 of it, so the shorter paths and the pacing of liquidation show no gain here, and blocks still take 13 ms at p99. Sessions added a look-up to each order, which was not timed alone.
-3. **The disk,** at 520 MB/s. Seven processes now write the venue's log and snapshots.
-4. **Memory** rose from 1.9 GB to 2.5, probably for the ten seconds of events that feeds keep.
+`68657bcd` alternated with release 0.4.0 on a quiet host, which stole at most 0.1 of a core. Each ran its own drill. The newer one [signs more cheaply](cheaper-drill.md), which takes about 9% off a lock's p99 by itself.
+
+| | 0.4.0 | `68657bcd` |
+| --- | --- | --- |
+| Orders served, % | 91.0; 100; 100 | 100; 99.9; 100 |
+| Lock p99, ms | 176; 88; 164 | **42; 48; 43** |
+| Its median, ms | 25; 14; 17 | 13; 15; 12 |
+| Order p99, ms | 1,008; 88; 414 | 54; 293; 63 |
+| Slowest seizure, ms | 1,114; 889; 1,065 | 573; 1,139; 565 |
+| The product's cores | 15.6; 16.0; 16.0 | 18.9; 19.1; 18.7 |
+| The largest process, MB | 1,794; 2,048; 1,811 | 1,585; 1,678; 1,649 |
+
+| A lock's stage in `68657bcd` | Mean of all locks, ms | Mean of the slowest 1%, ms |
+| --- | --- | --- |
+| The trader signs it | 0.4; 0.4; 0.4 | 1; 1; 1 |
+| Its home block is cut | 3.4; 3.5; 3.3 | 6; 6; 6 |
+| That block commits | 3.1; 3.7; 3.0 | 8; 9; 10 |
+| Its proof's block is cut | 1.4; 2.3; 1.2 | 7; 9; 6 |
+| The feed shows the claim | 6.7; 7.8; 6.6 | 28; 30; 29 |
+
+The disk's stalls are gone: in 0.4.0 the slowest locks waited 39 to 126 ms for their home commit. The drill counts 243 MB/s, and about 110 of the fall from 500 is [a better count](writing-less.md).
+Over half of the slowest locks' time is now between their venue block and the feed.
