@@ -6,6 +6,7 @@ use collateral::Collateral;
 use host::simulated::{DiskImage, Machine, World};
 use ledger::Ledger;
 use store::{Entry, LogId, Options, Store};
+use vault::Vault;
 use venues::Versioned;
 use wire::Deployment;
 
@@ -95,6 +96,19 @@ pub(crate) fn deployment(bytes: &[u8]) {
 
 pub(crate) fn deployment_examples() -> Vec<Vec<u8>> {
     vec![DEPLOYMENT.to_toml().into_bytes()]
+}
+
+pub(crate) fn vault(bytes: &[u8]) {
+    let Ok(file) = Vault::from_toml(&String::from_utf8_lossy(bytes)) else { return };
+    assert_eq!(Vault::from_toml(&file.to_toml()).ok().as_ref(), Some(&file));
+    let most = wire::Amount(u64::MAX);
+    assert!(file.tokens.iter().all(|it| it.amount_floor(it.raw(most)) == most));
+}
+
+pub(crate) fn vault_examples() -> Vec<Vec<u8>> {
+    let text = include_str!("vault.toml");
+    Vault::from_toml(text).expect("the example is sound");
+    vec![text.into()]
 }
 
 pub(crate) fn scenario(bytes: &[u8]) {

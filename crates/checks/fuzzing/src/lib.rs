@@ -3,6 +3,7 @@
 //! Each [`Target`] panics if its input breaks something. `cargo test` runs them on seeded mutations
 //! of their examples, and `fuzz/run` runs them under libFuzzer.
 
+mod answers;
 mod attested;
 mod audits;
 mod cuts;
@@ -23,7 +24,7 @@ pub struct Target {
     pub examples: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 22] = [
+pub const TARGETS: [Target; 25] = [
     Target { name: "frames", run: encodings::frames, examples: encodings::frame_examples },
     Target { name: "stream", run: encodings::stream, examples: encodings::stream_examples },
     Target { name: "json", run: encodings::json, examples: encodings::json_examples },
@@ -61,6 +62,9 @@ pub const TARGETS: [Target; 22] = [
     Target { name: "cuts", run: cuts::cuts, examples: cuts::cut_examples },
     Target { name: "rows", run: cuts::rows, examples: cuts::row_examples },
     Target { name: "results", run: cuts::results, examples: cuts::result_examples },
+    Target { name: "answers", run: answers::answers, examples: answers::answer_examples },
+    Target { name: "events", run: answers::events, examples: answers::event_examples },
+    Target { name: "vault", run: files::vault, examples: files::vault_examples },
     Target {
         name: "catalog",
         run: history::fuzzing::read_file,

@@ -23,7 +23,7 @@ use wire::Refusal;
 pub use hub::{Hub, Needs};
 pub use merge::{Merger, Verdict};
 pub use opening::{Answer, Opening, Question};
-pub use slices::Encoder;
+pub use slices::{Encoder, SLICES, updates};
 pub use window::{Window, is_old};
 
 /// A connection and a call.
