@@ -1,7 +1,7 @@
 //! Reads the log from one follower at a time, and leaves one that is silent, behind or elected. An observer
 //! catches up from the leader if no follower has what it needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,13 +32,19 @@ const ROUND_GAP: Duration = Duration::from_millis(100);
 const GONE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a new copy begins with.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Seed {
     /// The founding state, which is made here.
     Founding,
     /// The snapshot that the replicas started from after a restore or an upgrade.
     Base,
     Newest,
+}
+
+impl Seed {
+    fn later(self) -> Self {
+        if self == Self::Founding { Self::Base } else { Self::Newest }
+    }
 }
 
 /// Why one replica was left.
@@ -91,6 +97,10 @@ pub struct Source {
     metrics: Arc<Metrics>,
     /// The first that a new copy asks for. It takes the next if no replica has that.
     first_seed: Seed,
+    /// Where the last copy from each seed got stuck.
+    dead_ends: BTreeMap<Seed, Option<Position>>,
+    /// The seed that has just led to its dead end again. The next copy begins with a later one.
+    useless_seed: Option<Seed>,
     /// An observer's key, for which a leader sends the log.
     observer: Option<(SecretKey, Origin)>,
     /// The last entry of the last copy that was given up.
@@ -117,6 +127,8 @@ impl Source {
             status,
             metrics,
             first_seed: Seed::Newest,
+            dead_ends: BTreeMap::new(),
+            useless_seed: None,
             observer: None,
             reached: None,
             may_be_of_first_release: config.deployment.founding_version.is_none(),
@@ -148,7 +160,8 @@ impl Source {
 
     /// Feeds `copy`, through any outage, until no replica can take it further.
     pub async fn fill(&mut self, copy: &Copy) -> Fault {
-        let (mut seed, mut lacking, mut gone_since) = (self.first_seed, BTreeSet::new(), None);
+        let mut seed = self.useless_seed.take().map_or(self.first_seed, Seed::later);
+        let (mut lacking, mut gone_since) = (BTreeSet::new(), None);
         // A leader tells only an observer what it has.
         let (all, enough) = if self.observer.is_some() { (KEYS, QUORUM) } else { (KEYS - 1, 1) };
         let mut leader = None;
@@ -189,10 +202,13 @@ impl Source {
             if copy.mirror.has_partial_seed() {
                 return Fault::Stuck("the snapshot was cut short".into());
             } else if is_gone && is_choosing {
-                seed = if seed == Seed::Founding { Seed::Base } else { Seed::Newest };
+                seed = seed.later();
                 (lacking, self.fruitless) = Default::default();
             } else if is_gone {
                 copy.mirror.drain().await;
+                // A replica may hold the start of a log whose later part none has.
+                let end = copy.mirror.last();
+                self.useless_seed = (self.dead_ends.insert(seed, end) == Some(end)).then_some(seed);
                 return Fault::Stuck("no replica's log continues this copy's".into());
             } else if self.fruitless > 0 && self.fruitless.is_multiple_of(KEYS) {
                 sleep(ROUND_GAP).await;
