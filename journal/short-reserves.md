@@ -21,11 +21,29 @@ The venue reads these messages before the block's prices. Otherwise a lock in th
 
 `old` and `suspect` are shown in place of `reserve_short`, since operators must see a suspect price to confirm it. The share still applies then, so an exported state lists it apart.
 
+## Positions that are opened meanwhile
+
+At first an account could open a position on the backed share, and was then liquidated as if its locks had their whole price. With a tenth backed, 10,300 units could open $10,000 and lose $1,600, of which $1,030 was backed.
+Two colluding accounts could turn the whole missing share into a claim on the fund in that way.
+
+| Option | Outcome |
+| --- | --- |
+| The asset backs no new risk | Unsound. A little sound collateral would open the position, and the earlier locks would still put off its liquidation |
+| After a fill, the account's units count at the current share | Unsound the other way. A signer could report 99.99%, wait for everyone to trade, and then report nothing and liquidate them all |
+| After a fill, they count at the share of that moment | Sound, and kinder to traders. Not built: it needs a stored share for each account, which releases, payouts, proofs of equity, exported states and the audit must all follow |
+| No new risk under any shortage | A reserve that lacks one millionth would stop every holder |
+| **No new risk while earlier locks give more credit than their backed share would fetch** | Chosen. It keeps no state, and changes no liquidation |
+
+So a shortage within the haircut, less the conversion fee, stops nobody, and liquidation still begins while what is backed covers maintenance margin. That is 2% for a usual stablecoin, and 18% for other assets.
+Past that, a holder can only reduce until it releases those locks. A dollar of unbacked credit is ignored, so that dust stops nobody.
+
+An account could have released its locks, added risk on other collateral, and locked as many units again at the whole price, since the venue remembered only what it held at its first lock in the doubt. Under a short reserve, each lock now lowers that to what it still holds.
+
 ## What it costs
 
 Nothing is seized from or drawn in an asset in doubt. After a restore that lost a seizure, the fund could once pay for the cover directly. Now somebody covers first, and the fund repays them.
 
-Positions that were open before the shortage still count the whole price for a breach. That is the price of liquidating nobody on the signers' word, and is a known issue.
+Positions that were open before the shortage still count the whole price for a breach. That is the price of liquidating nobody on the signers' word, and is a known issue. So is a jump past maintenance margin under a small shortage, since bankruptcy also goes by the whole price.
 
 The frozen venues matched on `Doubt` with no wildcard, so three of their matches gained an arm that cannot be reached.
 

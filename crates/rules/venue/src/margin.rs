@@ -15,6 +15,9 @@ use crate::state::holding::Holding;
 use crate::state::links::Phase;
 use crate::state::stake::Exposure;
 
+/// What is available to an account that may add no risk. No gain from a fill can make it up.
+const BARRED: Usd = Usd(-1 << 100);
+
 /// An account as new risk, a release or a payout sees it.
 #[derive(Default)]
 pub(crate) struct Backing {
@@ -220,6 +223,9 @@ impl Staged<'_> {
     /// The same, given its cash net of funding and unrealised loss.
     #[inline]
     pub(crate) fn available_with(&self, treasury: &Treasury, net_cash: Usd) -> Usd {
+        if self.unbacked_asset().is_some() {
+            return BARRED;
+        }
         let general = || self.backing(treasury, &self.account.holdings, net_cash, true).available();
         let Some(credit) = self.plain_credit() else { return general() };
         let available = credit + treasury.cash_share().of(net_cash);
@@ -241,8 +247,20 @@ impl Staged<'_> {
         is_plain.then_some(credit)
     }
 
-    /// Refuses unless the account, with `cash` and `exposure` in place of its own, has initial margin.
+    /// Refuses unless the account may add the risk that leaves it with `cash` and `exposure`.
     pub(crate) fn check_new_risk(
+        &self,
+        treasury: &Treasury,
+        cash: Usd,
+        exposure: &Exposure,
+    ) -> Result<(), Refusal> {
+        self.check_initial_margin(treasury, cash, exposure)?;
+        let doubt = |asset| self.shared.listings.doubt_about(Priced::Asset { asset });
+        self.unbacked_asset().map_or(Ok(()), |it| Err(doubt(it).expect("its reserve is short")))
+    }
+
+    /// Refuses unless the account, with `cash` and `exposure` in place of its own, has initial margin.
+    pub(crate) fn check_initial_margin(
         &self,
         treasury: &Treasury,
         cash: Usd,

@@ -75,7 +75,7 @@ impl AccountMut<'_> {
         let staged = self.staged();
         let now = staged.account.exposure(listings);
         let then = Exposure { reserved: now.reserved + extra, ..now };
-        staged.check_new_risk(treasury, staged.account.cash, &then)
+        staged.check_initial_margin(treasury, staged.account.cash, &then)
     }
 
     fn choose(&mut self, context: &mut Context, preference: Preference) {

@@ -3,13 +3,21 @@
 //! Such an asset is in doubt, and its worse value is the backed share of its price. The price itself
 //! still moves, and the doubt gives no benefit, since the units cannot be worth more than that price.
 //! Nobody is liquidated for the missing share, which the signers may have misreported and anyone can cover.
+//! So liquidation counts earlier locks at the whole price, and an account whose locks it would count
+//! for more than the reserve holds may add no risk.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{ASSETS_MAX, Asset, AssetId, LedgerId, Message, Rate, ShortReserve};
+use wire::{ASSETS_MAX, Asset, AssetId, LedgerId, Message, Rate, ShortReserve, Usd};
 
+use crate::math::worth_floor;
 use crate::parts::Shared;
+use crate::scopes::AccountRef;
 use crate::state::collections::Sorted;
+use crate::state::holding::Holding;
+
+/// Credit that lacks backing by no more than this stops no trading, so that dust cannot.
+const UNBACKED_MAX: Usd = Usd::whole(1);
 
 /// Only a short reserve has an entry. Its asset may have yet to be listed, so the key has the ledger that spoke.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -39,6 +47,25 @@ impl Reserves {
             if key.0 == ledger { Some((key, change(short)?)) } else { Some((key, short)) }
         });
         self.0 = changed.collect();
+    }
+}
+
+impl AccountRef<'_> {
+    /// An asset whose earlier locks give it more credit against a breach than their backed share would fetch.
+    #[inline(always)]
+    pub(crate) fn unbacked_asset(&self) -> Option<AssetId> {
+        if self.shared.reserves.0.is_empty() {
+            return None;
+        }
+        self.account.holdings.iter().find(|it| self.is_unbacked(it)).map(|it| it.asset)
+    }
+
+    #[cold]
+    fn is_unbacked(&self, holding: &Holding) -> bool {
+        let Ok(asset) = self.shared.listings.asset(holding.asset) else { return false };
+        let units = self.vouched_for(asset, holding.live() + holding.lapsed());
+        let backed = asset.pricing.backed_part(asset.pricing.price);
+        asset.credit(units) - worth_floor(units, backed, asset.terms.conversion_fee) > UNBACKED_MAX
     }
 }
 

@@ -93,6 +93,7 @@ impl Venue {
         let engaged = staged.account.is_engaged();
         let backing = staged.backing(&self.treasury, holdings, exposure.net_cash(cash), engaged);
         let withheld = staged.withheld_credit();
+        let free = backing.available() - exposure.required();
         Margin {
             cash,
             balance: standing.balance,
@@ -100,7 +101,7 @@ impl Venue {
             equity: staged.shown_equity(&standing) - withheld,
             maintenance: exposure.maintenance,
             initial: exposure.required(),
-            free: backing.available() - exposure.required(),
+            free: if staged.unbacked_asset().is_some() { free.min(Usd::ZERO) } else { free },
         }
     }
 

@@ -94,7 +94,12 @@ impl Venue {
         if self.is_v3() && self.doubts.was_seen_to_begin(Priced::Asset { asset }) {
             // A statement may only be putting units back.
             let held = self.block.restated.is_empty().then(|| self.book(account).units(asset));
-            self.doubts.held_before.entry((asset, account)).or_insert(held);
+            let is_short = self.backed_share(asset).is_some();
+            let before = self.doubts.held_before.entry((asset, account)).or_insert(held);
+            // Under a short reserve, units that were released come back as added ones.
+            if is_short {
+                *before = held.min(*before);
+            }
         }
     }
 

@@ -67,7 +67,7 @@ impl Venue {
         }
     }
 
-    fn backed_share(&self, asset: AssetId) -> Option<Rate> {
+    pub(super) fn backed_share(&self, asset: AssetId) -> Option<Rate> {
         self.reserves.backed.get(&(self.world.asset(asset)?.ledger, asset)).copied()
     }
 
@@ -76,6 +76,27 @@ impl Venue {
         let Priced::Asset { asset } = of else { return price };
         let part = |backed| Price(wide(price).share(wide(backed), ONE).0.max(1) as u64).min(price);
         self.backed_share(asset).map_or(price, part)
+    }
+
+    /// Liquidation counts earlier locks at the whole price. So a fill adds no risk to an account while
+    /// their credit is over a dollar more than their backed share would fetch.
+    pub(super) fn require_backed_credit(&self, account: Key, out: &mut Findings) {
+        let (book, now) = (self.book(account), self.world.now());
+        for &(_, asset) in self.reserves.backed.keys() {
+            let Some(share) = self.backed_share(asset) else { continue };
+            let earlier = self.held_before_fall(account, asset).unwrap_or_default();
+            let units = book.units(asset).min(earlier);
+            let credit = now.after_haircut(asset, units);
+            let backed = self.world.fetches(asset, units).times(share);
+            // The backed price is rounded, by up to a millionth for each unit.
+            let slack = wide(Usd::whole(1)) + wide(units) / ONE + book.rounding();
+            require!(
+                out,
+                credit <= backed + slack,
+                UncoveredRisk,
+                "a fill added risk to {account}, whose ${credit} of credit is backed by ${backed}"
+            );
+        }
     }
 
     /// Ends a block.

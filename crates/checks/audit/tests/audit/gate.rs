@@ -314,6 +314,19 @@ fn the_venue_hears_of_a_short_reserve_and_is_caught_if_it_does_not() {
 }
 
 #[test]
+fn a_fill_that_adds_risk_on_the_missing_share_is_caught() {
+    let mut gated = Gated::new();
+    gated.world.lock(&trader("short"), COINS, 1_000, Span::hours(2));
+    // The audit takes a lock to be an earlier one once a report has followed it.
+    gated.world.pass(120);
+    gated.report_share(99);
+    gated.world.trade(&trader("long"), &trader("short"), 1);
+    catches(&gated.world, Check::UncoveredRisk, "$1100 of credit is backed by $1089", |tape| {
+        tape.deployment.assets[DOLLARS.index()].haircut = Rate::ZERO;
+    });
+}
+
+#[test]
 fn a_statement_replaces_what_the_venue_knew_of_a_reserve() {
     for restored in [FIRST, VENUE] {
         for [before, after] in [[100, 50], [50, 100]] {

@@ -135,7 +135,9 @@ impl AccountMut<'_> {
                 .holding(place.asset)
                 .map_or(Amount::ZERO, |it| it.live() + it.lapsed());
             let (asset, owner, units) = (place.asset, self.account.key, held + moved);
-            self.claims.amend(Amendment::LockAfterFall { asset, owner, units });
+            // Otherwise an account could release its units, add risk, and have them back at the whole price.
+            let may_lower = self.shared.listings[asset].pricing.backed.is_some();
+            self.claims.amend(Amendment::LockAfterFall { asset, owner, units, may_lower });
         }
     }
 }

@@ -23,9 +23,12 @@ impl BeforeFalls {
         self.0.get_next(&(asset, Key([0; _]))).is_some_and(|(first, _)| first.0 == asset)
     }
 
-    /// Only the first lock's `units` are kept.
-    pub fn note_lock(&mut self, asset: AssetId, owner: Key, units: Amount) {
-        self.0.entry((asset, owner)).or_insert(units);
+    /// Only the first lock's `units` are kept, unless a later one has fewer and `may_lower` them.
+    pub fn note_lock(&mut self, asset: AssetId, owner: Key, units: Amount, may_lower: bool) {
+        let before = self.0.entry((asset, owner)).or_insert(units);
+        if may_lower {
+            *before = units.min(*before);
+        }
     }
 
     /// The units from before a fall are seized first.

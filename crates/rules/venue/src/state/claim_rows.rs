@@ -47,7 +47,7 @@ pub(crate) struct Rare {
 #[derive(Clone, Copy)]
 pub(crate) enum Amendment {
     Sum { place: Place, added: Tally, removed: Tally },
-    LockAfterFall { asset: AssetId, owner: Key, units: Amount },
+    LockAfterFall { asset: AssetId, owner: Key, units: Amount, may_lower: bool },
     SeizureAfterFall { asset: AssetId, owner: Key, amount: Amount },
     AwaitPrice(HeldSeizure),
     StopAwaitingPrice(SeizureId),
@@ -65,8 +65,8 @@ impl Rare {
     pub(super) fn amend(&mut self, amendment: Amendment) {
         match amendment {
             Amendment::Sum { place, added, removed } => self.sums.change(place, added, removed),
-            Amendment::LockAfterFall { asset, owner, units } => {
-                self.before_falls.note_lock(asset, owner, units);
+            Amendment::LockAfterFall { asset, owner, units, may_lower } => {
+                self.before_falls.note_lock(asset, owner, units, may_lower);
             }
             Amendment::SeizureAfterFall { asset, owner, amount } => {
                 self.before_falls.note_seizure(asset, owner, amount);

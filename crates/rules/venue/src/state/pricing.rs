@@ -85,7 +85,7 @@ impl Pricing {
     }
 
     /// The part of `price` that is backed. Only zero gives zero.
-    fn backed_part(&self, price: Price) -> Price {
+    pub fn backed_part(&self, price: Price) -> Price {
         let part = |backed: Rate| Price((price.wide() * backed.wide() / MICRO) as u64);
         self.backed.map_or(price, |it| part(it).max(price.min(Price(1))))
     }

@@ -121,7 +121,10 @@ impl Matcher<'_> {
             }
         }
         let (then, is_shared) = (start.elsewhere + here, start.share.is_some());
-        let margin = account.with_staged(|it| it.check_new_risk(treasury, cash, &then));
+        let margin = account.with_staged(|it| match reduces {
+            true => it.check_initial_margin(treasury, cash, &then),
+            false => it.check_new_risk(treasury, cash, &then),
+        });
         if !reduces || margin.is_ok() && !is_shared {
             return margin.map(|()| is_shared);
         }

@@ -18,14 +18,14 @@ fn only_its_backed_share_backs_new_risk_until_the_reserve_is_whole() {
     let mut desk = usual();
     desk.lock('A', USD, "1000");
     let whole = desk.margin('A').free;
-    back(&mut desk, "0.25");
+    back(&mut desk, "0.99");
     desk.tick();
     desk.venue = reload(&desk.venue);
     desk.wait(minutes(2));
-    assert_eq!(doubt(&desk), Some(Doubt::ReserveShort { backed: n("0.25") }));
-    assert_eq!(desk.margin('A').free, Usd(whole.0 / 4));
-    assert_eq!(code(desk.place('A', limit(Side::Buy, "30", "100"))), "price_in_doubt");
-    desk.clone().place('A', limit(Side::Buy, "20", "100")).unwrap();
+    assert_eq!(doubt(&desk), Some(Doubt::ReserveShort { backed: n("0.99") }));
+    assert_eq!(desk.margin('A').free, Usd(whole.0 / 100 * 99));
+    assert_eq!(code(desk.place('A', limit(Side::Buy, "98", "100"))), "price_in_doubt");
+    desk.clone().place('A', limit(Side::Buy, "97", "100")).unwrap();
     back(&mut desk, "1");
     desk.tick();
     assert_eq!((doubt(&desk), desk.margin('A').free), (None, whole));
@@ -59,20 +59,61 @@ fn it_liquidates_nobody_and_shelters_nobody() {
 }
 
 #[test]
-#[should_panic = "its loss rests on the missing share"]
 fn a_position_that_is_opened_in_the_doubt_is_closed_within_the_backed_share() {
+    for percent in [10, 50, 97, 98] {
+        let mut desk = usual();
+        desk.join(&[('A', USD, "10300"), ('B', FERRO, "10000000"), ('C', FERRO, "10000000")]);
+        back(&mut desk, &format!("0.{percent}"));
+        desk.tick();
+        desk.place('B', limit(Side::Sell, "980", "100")).unwrap();
+        let opened = desk.place('A', limit(Side::Buy, &(10 * percent).to_string(), "100"));
+        if percent < 98 {
+            assert_eq!((code(opened), desk.margin('A').free), ("price_in_doubt", n("0")));
+            continue;
+        }
+        assert_eq!(desk.position('A'), n("980"));
+        let backed = Usd::whole(103 * percent);
+        for mark in (84..100).rev() {
+            desk.report_marks(&[&mark.to_string()]);
+            desk.finish_work();
+            assert!(-desk.margin('A').balance <= backed, "its loss rests on the missing share");
+        }
+        assert_eq!(desk.position('A'), n("0"));
+    }
+}
+
+#[test]
+fn sound_collateral_beside_it_adds_no_risk_until_it_is_released() {
     let mut desk = usual();
-    desk.lock('A', USD, "10300");
-    desk.lock('B', FERRO, "10000000");
+    let lien = desk.lock('A', USD, "10300");
+    desk.join(&[('A', FERRO, "5000"), ('B', FERRO, "10000000")]);
+    desk.place('A', limit(Side::Buy, "10", "100")).unwrap();
     back(&mut desk, "0.1");
     desk.tick();
+    assert_eq!(code(desk.place('B', market_order(Side::Sell, "10"))), "no_liquidity");
+    assert_eq!(desk.order_changes('A'), [OrderChange::PricesStale]);
+    assert_eq!(code(desk.place('A', limit(Side::Buy, "1", "100"))), "price_in_doubt");
+
+    desk.lock('A', USD, "1");
+    desk.release('A', lien, None).unwrap();
     desk.cross('A', 'B', "100");
-    for mark in ["96", "92", "88", "84"] {
-        desk.report_marks(&[mark]);
-        desk.finish_work();
-    }
-    assert_eq!(desk.listings().markets[0].mark, Some(n("84")));
-    assert!(desk.position('A') < n("100"), "its loss rests on the missing share");
+    let credit = desk.margin('A').credit;
+    desk.lock('A', USD, "10300");
+    assert_eq!(desk.margin('A').credit - credit, n("1009.4"), "they come back at the backed share");
+}
+
+#[test]
+fn an_earlier_position_can_be_closed_but_no_gain_lets_it_change_sides() {
+    let mut desk = usual();
+    desk.join(&[('A', USD, "10300"), ('B', FERRO, "10000000")]);
+    desk.cross('A', 'B', "100");
+    desk.place('A', limit(Side::Sell, "101", "150")).unwrap();
+    back(&mut desk, "0.5");
+    desk.report_marks(&["150"]);
+    assert_eq!(code(desk.place('B', market_order(Side::Buy, "101"))), "no_liquidity");
+    desk.place('B', limit(Side::Buy, "100", "149")).unwrap();
+    desk.place('A', limit(Side::Sell, "100", "149")).unwrap();
+    assert_eq!(desk.position('A'), n("0"));
 }
 
 #[test]
@@ -92,10 +133,10 @@ fn a_suspect_price_hides_no_short_reserve() {
     desk.lock('A', USD, "1000");
     let whole = desk.margin('A').free;
     desk.report_price(USD, "0.4");
-    back(&mut desk, "0.5");
+    back(&mut desk, "0.99");
     desk.tick();
     assert_eq!(doubt(&desk), Some(Doubt::Suspect { reported: n("0.4") }));
-    assert_eq!(desk.margin('A').free, Usd(whole.0 / 5));
+    assert_eq!(desk.margin('A').free, Usd(whole.0 / 1_000 * 396));
 }
 
 #[test]

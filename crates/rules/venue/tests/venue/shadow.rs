@@ -26,6 +26,8 @@ pub struct Shadow {
     records: Vec<HeldSeizure>,
     /// The assets in doubt, each with the suspect price, if any, that was last reported.
     fallen: BTreeMap<AssetId, Price>,
+    /// Those of them whose reserves have been announced as short.
+    short: Vec<AssetId>,
 }
 
 #[derive(Clone, Default)]
@@ -192,6 +194,10 @@ impl Shadow {
     }
 
     fn follow_falls(&mut self, event: &Event) {
+        if let Event::Doubt { of: Priced::Asset { asset }, doubt } = *event {
+            self.short.retain(|it| *it != asset || doubt.is_some());
+            self.short.extend(matches!(doubt, Some(Doubt::ReserveShort { .. })).then_some(asset));
+        }
         match *event {
             Event::Doubt { of: Priced::Asset { asset }, doubt } => match doubt {
                 Some(Doubt::Suspect { reported }) => _ = self.fallen.insert(asset, reported),
@@ -207,10 +213,14 @@ impl Shadow {
             Event::Claim { account, claim, change: ClaimChange::Locked, amount }
                 if amount > Amount::ZERO && self.fallen.contains_key(&claim.asset) =>
             {
-                let ledger = claim.lien.ledger;
+                let (ledger, is_short) = (claim.lien.ledger, self.short.contains(&claim.asset));
                 let Rebuilt { claims, before_fall, .. } = self.of(account);
                 let held = claims.iter().filter(|it| it.0.ledger == ledger).map(|it| it.1.0.wide());
-                before_fall.entry(claim.asset).or_insert(held.sum());
+                let held = held.sum();
+                let before = before_fall.entry(claim.asset).or_insert(held);
+                if is_short {
+                    *before = held.min(*before);
+                }
             }
             Event::Seizure { account, seizure, .. } if seizure.reason != SeizureReason::Held => {
                 let held = self.of(account).before_fall.entry(seizure.asset);
