@@ -76,14 +76,13 @@ fn carry<A: Rules, B: Rules>(from: &Solo<A>, to: &Solo<B>, values: &mut Values) 
 }
 
 impl Run {
-    fn new(version: Version, seed: u64) -> Self {
-        let mut values = Values::new(seed);
+    fn new(version: Version, mut values: Values) -> Self {
         let deployment = values.deployment();
         let traders = ["ann", "bob", "cat"].map(secret);
         let homes = [0, 1].map(|asset| {
             let mut home = Solo::found(&deployment, LedgerId(asset + 1));
             home.version = version;
-            let amount = values.pick(&[Amount::whole(1_000), Amount(Amount::MAX.0 / 3)]);
+            let amount = values.wealth();
             let grants = traders.iter().map(|it| Grant { to: it.public(), amount }).collect();
             let mint = Action::Mint { asset: AssetId(asset), grants };
             home.run(&key("issuer", home.id(), 0), mint).unwrap();
@@ -247,11 +246,11 @@ impl Run {
 }
 
 /// Runs most blocks on `version`, and the rest on the newest.
-fn run_from(version: Version) {
+fn run_from(version: Version, values: fn(u64) -> Values) {
     let mut seen = Seen::new();
     for seed in 0..std::env::var("VENUE_SEEDS").map_or(12, |count| count.parse().unwrap()) {
         println!("seed {seed}");
-        let mut run = Run::new(version, seed);
+        let mut run = Run::new(version, values(seed));
         run.blocks(BLOCKS);
         run.venue.version = Version::CURRENT;
         run.blocks(BLOCKS / 8);
@@ -267,10 +266,16 @@ fn run_from(version: Version) {
 
 #[test]
 fn extreme_values_stop_no_ledger() {
-    run_from(Version::CURRENT);
+    run_from(Version::CURRENT, Values::new);
+}
+
+/// Debug builds compare each result of a 64-bit path with the one in 128 bits.
+#[test]
+fn accounts_that_cross_the_bounds_of_the_64_bit_paths_stop_no_ledger() {
+    run_from(Version::CURRENT, Values::around_narrow_bounds);
 }
 
 #[test]
 fn extreme_values_stop_no_ledger_on_version_4_or_after_its_upgrade() {
-    run_from(Version::V4);
+    run_from(Version::V4, Values::new);
 }

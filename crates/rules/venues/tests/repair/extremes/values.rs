@@ -4,15 +4,35 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::*;
 
-pub struct Values(ChaCha8Rng);
+/// The venue's 64-bit paths end at values of so many bits, in micro-dollars.
+const NARROW_BOUNDS: [u32; 4] = [36, 43, 49, 57];
+
+pub struct Values {
+    random: ChaCha8Rng,
+    /// If there is one, accounts are worth about 2 to this power, and prices are ordinary.
+    bound: Option<u32>,
+}
 
 impl Values {
     pub fn new(seed: u64) -> Self {
-        Self(ChaCha8Rng::seed_from_u64(seed))
+        Self { random: ChaCha8Rng::seed_from_u64(seed), bound: None }
+    }
+
+    pub fn around_narrow_bounds(seed: u64) -> Self {
+        Self { bound: Some(NARROW_BOUNDS[seed as usize % NARROW_BOUNDS.len()]), ..Self::new(seed) }
+    }
+
+    /// What each trader starts with of one asset.
+    pub fn wealth(&mut self) -> Amount {
+        let most = Amount(Amount::MAX.0 / 3);
+        match self.bound {
+            Some(bits) => Amount(1 << (bits - 3 + self.below(6) as u32)).min(most),
+            None => self.pick(&[Amount::whole(1_000), most]),
+        }
     }
 
     pub fn below(&mut self, end: usize) -> usize {
-        self.0.random_range(0..end)
+        self.random.random_range(0..end)
     }
 
     pub fn one_in(&mut self, count: usize) -> bool {
@@ -44,6 +64,9 @@ impl Values {
     }
 
     pub fn price(&mut self) -> Price {
+        if self.bound.is_some() {
+            return Price::whole(self.pick(&[1, 1, 2, 8]));
+        }
         self.pick(&[Price(1), Price(30), Price::whole(1), Price::whole(100), Price::MAX])
     }
 
