@@ -126,10 +126,7 @@ pub const LAGS: Mix = Mix {
     ],
     themes: &[("", ""), ("", "link silence halt collapse outage election lock_late")],
     diligence: [0.2, 0.5, 0.8],
-    opening: |history| {
-        history.world.start_replica();
-        history.world.allowance = Block::ALLOWANCE_USUAL;
-    },
+    opening: |history| history.world.allowance = Block::ALLOWANCE_USUAL,
 };
 
 /// Debtors who have sound collateral, and try to pay with units whose price is unsure.
@@ -141,7 +138,7 @@ pub const UNSURE: Mix = Mix {
     ],
     themes: &[("", ""), ("", "lag link outage terms")],
     diligence: [0.0, 0.3, 0.6],
-    opening: |history| history.world.start_replica(),
+    opening: |_| {},
 };
 
 /// Prices that return one at a time, falls in steps, and closes into a second key.
@@ -153,7 +150,7 @@ pub const FALSE_LOSSES: Mix = Mix {
     ],
     themes: &[("", ""), ("", "link halt")],
     diligence: [0.0, 0.3, 0.6],
-    opening: |history| history.world.start_replica(),
+    opening: |_| {},
 };
 
 /// Deficits that arise while marks are in doubt, among families.
@@ -164,10 +161,7 @@ pub const DEAD_MARKS: Mix = Mix {
     ],
     themes: &[("", ""), ("", "link halt")],
     diligence: [0.0, 0.3, 0.6],
-    opening: |history| {
-        history.begin_families();
-        history.world.start_replica()
-    },
+    opening: History::begin_families,
 };
 
 /// Falls that come to light only after a lapse or an outage.
@@ -178,7 +172,7 @@ pub const LATE_FALLS: Mix = Mix {
     ],
     themes: &[("", ""), ("", "link halt")],
     diligence: [0.0, 0.3, 0.6],
-    opening: |history| history.world.start_replica(),
+    opening: |_| {},
 };
 
 /// Power cuts in which the venue's clocks lose time, among other faults and collapses.
@@ -278,7 +272,6 @@ pub const FIRMS: Mix = Mix {
     ],
     diligence: [0.2, 0.5, 0.8],
     opening: |history| {
-        history.world.start_replica();
         history.begin_families();
         history.begin_crowd();
     },
@@ -332,6 +325,7 @@ impl History {
         };
         let mut history = Self::found(seed, setup, verbose);
         let diligence = history.pick(&mix.diligence);
+        history.world.start_follower();
         (mix.opening)(&mut history);
         for step in steps.iter().filter(|_| !mix.kinds.is_empty()) {
             history.rng = ChaCha8Rng::seed_from_u64(seed);
@@ -346,6 +340,7 @@ impl History {
             }
             history.world.fault().map_or(Ok(()), Err)?;
         }
+        history.world.restart_follower();
         history.recover();
         history.world.fault().map_or(Ok(history.world.bounds.counts), Err)
     }

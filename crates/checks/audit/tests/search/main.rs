@@ -1,7 +1,9 @@
 //! A seeded search for losses past the bounds that docs/margin.md and docs/collateral.md promise.
 //!
 //! Each history runs the real venue and two real collateral ledgers, with the audit beside them.
-//! `SEARCH_HISTORIES=20000` runs more. `SEARCH_SEED=7` shrinks one history and prints its blocks.
+//! A sharded replica follows the venue, and restarts from its cuts.
+//! `SEARCH_HISTORIES=900` runs more of each kind, from the seed `SEARCH_FROM`.
+//! `SEARCH_SEED=7` shrinks one history and prints its blocks.
 
 mod backing;
 mod books;
@@ -227,10 +229,11 @@ fn search_under(mix: &Mix, setup: Setup, histories_usual: u64, wanted: &[&str]) 
         return explain(mix, setup, seed);
     }
     let histories = setting("SEARCH_HISTORIES").unwrap_or(histories_usual);
-    let (steps, next) = (Vec::from_iter(0..STEPS), AtomicU64::new(0));
+    let first = setting("SEARCH_FROM").unwrap_or(0);
+    let (steps, next) = (Vec::from_iter(0..STEPS), AtomicU64::new(first));
     let search = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        let results = seeds.take_while(|seed| *seed < histories).map(|seed| {
+        let results = seeds.take_while(|seed| *seed < first + histories).map(|seed| {
             run(mix, setup, seed, &steps, false).inspect_err(|fault| {
                 eprintln!(
                     "{fault}\n  SEARCH_SEED={seed} cargo test -p tidewater-audit --test search {test}"

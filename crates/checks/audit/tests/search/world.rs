@@ -38,7 +38,7 @@ pub struct World {
     downtime: Downtime,
     paces: u64,
     recorder: Recorder,
-    replica: Option<Follower<venues::Versioned>>,
+    follower: Option<Follower<venues::Versioned>>,
 }
 
 /// A collateral ledger and its link.
@@ -107,13 +107,21 @@ impl World {
             downtime: Downtime::Measured,
             paces: 0,
             recorder: Recorder { auditor: Auditor::new(deployment), moment: Moment(0), verbose },
-            replica: None,
+            follower: None,
         }
     }
 
     /// From now on, a second replica of the venue must agree with each block.
-    pub fn start_replica(&mut self) {
-        self.replica = Some(Follower::of(&self.venue.ledger));
+    pub fn start_follower(&mut self) {
+        self.follower = Some(Follower::of(&self.venue.ledger));
+    }
+
+    /// It also restarts by chance, which a short history may miss.
+    pub fn restart_follower(&mut self) {
+        let follower = self.follower.as_mut().expect("it has been started");
+        follower.restart(&self.venue.ledger);
+        let checked = follower.checked().map(|(what, count)| (what, count as u64));
+        self.bounds.counts.extend(checked.chain([("histories", 1)]));
     }
 
     pub fn books(&self) -> &Books {
@@ -308,8 +316,8 @@ impl World {
         let (allowance, downtime) = (self.allowance, std::mem::take(&mut self.downtime));
         let block = Block { allowance, downtime, ..self.venue.block(proofs, commands) };
         let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
-        if let Some(replica) = &mut self.replica {
-            replica.follow(&record, &self.venue.ledger);
+        if let Some(follower) = &mut self.follower {
+            follower.follow(&record, &self.venue.ledger);
         }
         for unsigned in checkpoints {
             let index = unsigned.checkpoint.destination.index() - 1;
