@@ -306,7 +306,7 @@ impl World {
     fn commit_at_home(&mut self, index: usize, proofs: Vec<Proof>, commands: Vec<Signed>) {
         let home = &mut self.homes[index];
         let block = home.solo.block(proofs, commands);
-        let (record, checkpoints) = self.recorder.commit(&mut home.solo, block);
+        let (record, checkpoints) = self.recorder.commit(&mut home.solo, None, block);
         home.outbound.waiting.extend(checkpoints.into_iter().map(|it| (self.paces, it)));
         home.has_mail |= !record.block.commands.is_empty() && !record.effects.sent.is_empty();
         self.bounds.note_home_block(home.solo.id(), &record);
@@ -315,10 +315,8 @@ impl World {
     fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Vec<Receipt> {
         let (allowance, downtime) = (self.allowance, std::mem::take(&mut self.downtime));
         let block = Block { allowance, downtime, ..self.venue.block(proofs, commands) };
-        let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
-        if let Some(follower) = &mut self.follower {
-            follower.follow(&record, &self.venue.ledger);
-        }
+        let (record, checkpoints) =
+            self.recorder.commit(&mut self.venue, self.follower.as_mut(), block);
         for unsigned in checkpoints {
             let index = unsigned.checkpoint.destination.index() - 1;
             self.homes[index].inbound.waiting.push_back((self.paces, unsigned));
@@ -343,6 +341,7 @@ impl Recorder {
     fn commit<R: Rules>(
         &mut self,
         solo: &mut Solo<R>,
+        follower: Option<&mut Follower<R>>,
         block: Block,
     ) -> (Record, Vec<link::Unsigned>) {
         solo.now.number += 1;
@@ -353,6 +352,9 @@ impl Recorder {
         let record = Record { number, term, block, effects: executed.effects };
         if self.verbose && (solo.id() == VENUE || !record.effects.events.is_empty()) {
             print(solo.id(), &record);
+        }
+        if let Some(follower) = follower {
+            follower.follow_checked(&record, &checked, &solo.ledger);
         }
         self.moment.0 += 1;
         self.auditor.observe(Observation::record(solo.id(), self.moment, &record));

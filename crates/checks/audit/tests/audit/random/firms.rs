@@ -205,7 +205,7 @@ fn replay<R: Rules>(tape: &Tape, id: LedgerId, mut check: impl FnMut(&Record, &L
     for (.., record) in tape.records.iter().filter(|it| it.0 == id) {
         let block = CheckedBlock::check(record.block.clone(), leader.links());
         leader.apply_at(Default::default(), (record.number, record.term), &block, block.height);
-        follower.follow(record, &leader);
+        follower.follow_checked(record, &block, &leader);
         check(record, &leader);
     }
 }
