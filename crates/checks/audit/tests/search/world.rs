@@ -38,7 +38,7 @@ pub struct World {
     downtime: Downtime,
     paces: u64,
     recorder: Recorder,
-    replica: Option<Follower<venues::Versioned>>,
+    follower: Option<Follower<venues::Versioned>>,
 }
 
 /// A collateral ledger and its link.
@@ -107,13 +107,21 @@ impl World {
             downtime: Downtime::Measured,
             paces: 0,
             recorder: Recorder { auditor: Auditor::new(deployment), moment: Moment(0), verbose },
-            replica: None,
+            follower: None,
         }
     }
 
     /// From now on, a second replica of the venue must agree with each block.
-    pub fn start_replica(&mut self) {
-        self.replica = Some(Follower::of(&self.venue.ledger));
+    pub fn start_follower(&mut self) {
+        self.follower = Some(Follower::of(&self.venue.ledger));
+    }
+
+    /// It also restarts by chance, which a short history may miss.
+    pub fn restart_follower(&mut self) {
+        let follower = self.follower.as_mut().expect("it has been started");
+        follower.restart(&self.venue.ledger);
+        let checked = follower.checked().map(|(what, count)| (what, count as u64));
+        self.bounds.counts.extend(checked.chain([("histories", 1)]));
     }
 
     pub fn books(&self) -> &Books {
@@ -298,7 +306,7 @@ impl World {
     fn commit_at_home(&mut self, index: usize, proofs: Vec<Proof>, commands: Vec<Signed>) {
         let home = &mut self.homes[index];
         let block = home.solo.block(proofs, commands);
-        let (record, checkpoints) = self.recorder.commit(&mut home.solo, block);
+        let (record, checkpoints) = self.recorder.commit(&mut home.solo, None, block);
         home.outbound.waiting.extend(checkpoints.into_iter().map(|it| (self.paces, it)));
         home.has_mail |= !record.block.commands.is_empty() && !record.effects.sent.is_empty();
         self.bounds.note_home_block(home.solo.id(), &record);
@@ -307,10 +315,8 @@ impl World {
     fn commit_at_venue(&mut self, proofs: Vec<Proof>, commands: Vec<Signed>) -> Vec<Receipt> {
         let (allowance, downtime) = (self.allowance, std::mem::take(&mut self.downtime));
         let block = Block { allowance, downtime, ..self.venue.block(proofs, commands) };
-        let (record, checkpoints) = self.recorder.commit(&mut self.venue, block);
-        if let Some(replica) = &mut self.replica {
-            replica.follow(&record, &self.venue.ledger);
-        }
+        let (record, checkpoints) =
+            self.recorder.commit(&mut self.venue, self.follower.as_mut(), block);
         for unsigned in checkpoints {
             let index = unsigned.checkpoint.destination.index() - 1;
             self.homes[index].inbound.waiting.push_back((self.paces, unsigned));
@@ -335,6 +341,7 @@ impl Recorder {
     fn commit<R: Rules>(
         &mut self,
         solo: &mut Solo<R>,
+        follower: Option<&mut Follower<R>>,
         block: Block,
     ) -> (Record, Vec<link::Unsigned>) {
         solo.now.number += 1;
@@ -345,6 +352,9 @@ impl Recorder {
         let record = Record { number, term, block, effects: executed.effects };
         if self.verbose && (solo.id() == VENUE || !record.effects.events.is_empty()) {
             print(solo.id(), &record);
+        }
+        if let Some(follower) = follower {
+            follower.follow_checked(&record, &checked, &solo.ledger);
         }
         self.moment.0 += 1;
         self.auditor.observe(Observation::record(solo.id(), self.moment, &record));
