@@ -30,6 +30,8 @@ struct Pages {
     auditor: Option<Auditor>,
     /// The newest block that any observer of each ledger has served.
     heads: BTreeMap<LedgerId, u64>,
+    /// The block that each observer served last.
+    served: BTreeMap<(LedgerId, usize), u64>,
     /// Of each record, as it was first served.
     hashes: BTreeMap<(LedgerId, u64), Hash>,
     /// The newest block of each ledger that a receipt has named.
@@ -237,6 +239,21 @@ impl Logbook {
     pub(crate) fn status_since(&self, seat: Seat, since: Duration) -> Option<ReplicaStatus> {
         let pages = self.pages.lock();
         pages.statuses.get(&seat).filter(|(asked, _)| *asked >= since).map(|(_, said)| said.clone())
+    }
+
+    pub(crate) fn note_served(&self, observer: (LedgerId, usize), block: u64) {
+        self.pages.lock().served.insert(observer, block);
+    }
+
+    pub(crate) fn last_served(&self, observer: (LedgerId, usize)) -> u64 {
+        self.pages.lock().served.get(&observer).copied().unwrap_or(0)
+    }
+
+    /// The newest block that any of the ledger's replicas has said it executed.
+    pub(crate) fn last_executed(&self, ledger: LedgerId) -> u64 {
+        let pages = self.pages.lock();
+        let statuses = pages.statuses.values().filter(|(_, it)| it.ledger == ledger);
+        statuses.map(|(_, it)| it.executed.number).max().unwrap_or(0)
     }
 
     /// Whoever last claimed to lead in the highest term.

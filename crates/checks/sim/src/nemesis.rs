@@ -3,8 +3,9 @@
 //! Each seed uses its own subset of the kinds, and its own favourite ledger, because faults that
 //! pile up in one place find more than faults spread evenly. The only restraint is the documented
 //! limit: at most two of a ledger's disks are old, empty or damaged at once, and one of its two
-//! observers keeps a sound disk.
+//! observers keeps a sound disk. A replica's disk counts until that observer has the blocks that it lost.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use host::Random;
@@ -92,6 +93,8 @@ pub(crate) struct Nemesis {
     slowdown: Option<(Duration, Random)>,
     /// Whether it strikes observers, and nothing else.
     strikes_observers: bool,
+    /// Its ledger's newest block when each spoiled disk was seen sound again.
+    disks_healed_at: BTreeMap<usize, u64>,
 }
 
 impl Nemesis {
@@ -115,6 +118,7 @@ impl Nemesis {
         Self {
             slowdown,
             strikes_observers: false,
+            disks_healed_at: BTreeMap::new(),
             setback: (!reboots).then_some(setback),
             setup: setup.clone(),
             kinds,
@@ -148,6 +152,7 @@ impl Nemesis {
             setback: None,
             slowdown: None,
             strikes_observers: true,
+            disks_healed_at: BTreeMap::new(),
             random,
         }
     }
@@ -207,7 +212,7 @@ impl Nemesis {
     fn strike_observers(&mut self, cluster: &mut Cluster, ledger: LedgerId, replicas: &[usize]) {
         let mut observers =
             nodes(cluster, |job| matches!(job, Job::Observer(of, _) if of == ledger));
-        let fragile = observers[self.setup.seed as usize % observers.len()];
+        let fragile = observers[self.fragile_observer()];
         observers.sort_by_cached_key(|_| self.random.u64());
         if self.kinds.contains(&Fault::OldDisk) && self.random.one_in(2) {
             let node = &mut cluster.nodes[fragile];
@@ -238,6 +243,20 @@ impl Nemesis {
             _ if spoils => self.spoil_disk(&mut cluster.nodes[fragile], fault, until),
             _ => self.strike(cluster, fault, (victims, replicas), until),
         }
+    }
+
+    /// The one of each ledger's two observers whose disk may be spoiled.
+    fn fragile_observer(&self) -> usize {
+        self.setup.seed as usize % 2
+    }
+
+    /// Whether a replica's disk is spoiled, or was when its ledger made a block that the sound observer lacks.
+    fn counts_as_spoiled(&self, cluster: &Cluster, node: usize) -> bool {
+        let Node { job: Job::Replica((ledger, _)), disk_spoiled, .. } = cluster.nodes[node] else {
+            return cluster.nodes[node].disk_spoiled;
+        };
+        let served = cluster.logbook.last_served((ledger, 1 - self.fragile_observer()));
+        disk_spoiled || self.disks_healed_at.get(&node).is_some_and(|it| *it > served)
     }
 
     pub(crate) fn heal(&mut self, cluster: &mut Cluster) {
@@ -320,16 +339,17 @@ impl Nemesis {
     }
 
     /// Notes which spoiled disks have healed, and takes the backups that old disks come from.
-    fn review_disks(&self, cluster: &mut Cluster, replicas: &[usize]) {
-        for &node in replicas {
-            let node = &mut cluster.nodes[node];
+    fn review_disks(&mut self, cluster: &mut Cluster, replicas: &[usize]) {
+        for &number in replicas {
+            let node = &mut cluster.nodes[number];
             if let (Job::Replica(seat), Some(started)) = (node.job, node.process.started())
                 && let Some(status) = cluster.logbook.status_since(seat, started)
                 && node.successor.is_none()
                 && !node.is_disguised
                 && matches!(status.role, Role::Leader | Role::Follower)
+                && std::mem::take(&mut node.disk_spoiled)
             {
-                node.disk_spoiled = false;
+                self.disks_healed_at.insert(number, cluster.logbook.last_executed(seat.0));
             }
             if self.kinds.contains(&Fault::OldDisk) && self.random.one_in(4) {
                 node.backups.push(node.process.machine.disk_image());
@@ -371,7 +391,7 @@ impl Nemesis {
             Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit | Fault::Replacement => {
                 for &victim in victims {
                     let spoiled =
-                        |&&node: &&usize| node != victim && cluster.nodes[node].disk_spoiled;
+                        |&&node: &&usize| node != victim && self.counts_as_spoiled(cluster, node);
                     match fault {
                         _ if replicas.iter().filter(spoiled).count() >= SPOILED_DISKS_MAX => {}
                         Fault::Replacement => replace(cluster, victim),

@@ -66,8 +66,7 @@ async fn follow(host: Host, stage: Stage, observer: (LedgerId, usize)) {
     let mut after = 0;
     loop {
         if let Some(connection) = connect_to_observer(&host, &stage, observer).await {
-            while read_records(&connection, &stage.logbook, observer.0, &mut after).await.is_some()
-            {
+            while read_records(&connection, &stage.logbook, observer, &mut after).await.is_some() {
                 sleep(RETRY_AFTER).await;
             }
         }
@@ -80,7 +79,7 @@ async fn follow(host: Host, stage: Stage, observer: (LedgerId, usize)) {
 async fn read_records(
     connection: &Connection,
     logbook: &Logbook,
-    ledger: LedgerId,
+    observer @ (ledger, _): (LedgerId, usize),
     after: &mut u64,
 ) -> Option<()> {
     let asked = logbook.now();
@@ -101,6 +100,7 @@ async fn read_records(
             Response::Record(encoded) => {
                 let record: Record = decode(&encoded).expect("an observer serves only records");
                 *after = record.number;
+                logbook.note_served(observer, record.number);
                 logbook.record(ledger, &record, encoded);
             }
             Response::Refused(Refusal::RecordsGone { oldest }) => {

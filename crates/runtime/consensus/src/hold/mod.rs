@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -317,8 +318,15 @@ fn purged(store: &Store) -> u64 {
     store.purged().map_or(0, |it| it.index)
 }
 
+/// It counts second by second, so that a pause of the whole process does not use up the patience.
 async fn patiently(work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-    timeout(SNAPSHOT_PATIENCE, work).await?
+    let mut work = pin!(work);
+    for _ in 0..SNAPSHOT_PATIENCE.as_secs() {
+        if let Ok(outcome) = timeout(Duration::from_secs(1), &mut work).await {
+            return outcome;
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
 }
 
 fn unless_lost<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
