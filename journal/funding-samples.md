@@ -13,5 +13,5 @@ These options were rejected on paper:
 | Out of steps, take no sample | Dust that stays would hide the premium for nothing |
 | Go on past the dust in later blocks | It would cost every sample its steps again, for as long as it rests |
 
-A leader chooses stamps, so it could choose when samples are taken. An order that is cancelled in each block's first round and placed again in its last is in every sample,
-though only a taker in that last round meets it. Neither has been tried.
+A leader chooses stamps, so it could choose when samples are taken. That has not been tried.
+An order that was cancelled in each block's first round and placed again in its last [was in every sample](bugs/prices/bid-between-rounds-sets-funding.md), until version 6.

@@ -525,6 +525,22 @@ def test_the_focus_stays_with_an_account_whose_rank_changes(page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_the_ranking_tells_a_parent_from_its_sub_accounts(page):
+    parent = SecretKey.generate().public
+
+    def rank(answer):
+        answer["accounts"] = [
+            {"account": key, "margin_ratio": "0.5", "equity": "1", "maintenance": "1"}
+            for key in (parent, sub_account_key(parent, 1), sub_account_key(parent, 2))
+        ]
+
+    page.route("**/risk/accounts", alter(rank))
+    page.get_by_role("link", name="Risk", exact=True).click()
+    labels = [f"{parent[:10]}…{it}" for it in ("", " sub-account 1", " sub-account 2")]
+    expect(panel(page, "Nearest to a breach").get_by_role("link")).to_have_text(labels)
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_a_ratio_near_a_breach_has_another_colour(page):
     meters = show_ranking(page, {1: "0.98", 2: "0.6", 3: "0.3", 4: "0.2"}).locator("meter")
     expect(meters).to_have_count(4)
@@ -636,6 +652,8 @@ def test_an_address_finds_its_account_with_both_dates_and_what_a_switch_spares(c
     [lien] = eventually(lambda: rows(page, "Liens"))
     assert (lien["Locked"], lien["Expires in"], lien["Returns by itself in"]) == ("500", "2h", "9h")
     expect(panel(page, "Open orders")).to_contain_text("All but reduce-only stops")
+    shown = subprocess.check_output([PROGRAM, "account", key.public], text=True)
+    assert "All orders but reduce-only stops" in shown
     page.unroute_all(behavior="ignoreErrors")
 
 
@@ -658,6 +676,8 @@ def test_sub_accounts_options_and_held_units_are_shown(cluster, page):
     child.wait_for_credit(child.lock("SALT", 500, "24h"))
     bracket = orders.bracket(take_profit=120, stop_loss=80)
     patiently(client.order, orders.place(0, "buy", 1, 96, bracket=bracket, group=3))
+    expiry = client.venue_stamp(int((time.time() + 3_600) * 1e6))
+    patiently(client.order, orders.place(0, "sell", 1, trail="0.2", expires_at=expiry))
 
     def held(answer):
         seizure = {"id": 9, "lien": "1-1", "asset": 0, "amount": "50", "value": "0"}
@@ -672,6 +692,7 @@ def test_sub_accounts_options_and_held_units_are_shown(cluster, page):
     show_account(cluster, page, key)
     expect(panel(page, "Sub-accounts")).to_contain_text("sub-account 2, in market 1")
     expect(panel(page, "Open orders")).to_contain_text("then stops at $80.00, group 3")
+    expect(panel(page, "Open orders")).to_contain_text(re.compile(r"trails by 20%, until .*\d"))
     expect(panel(page, "Seizures")).to_contain_text("50 SALT, of which 30 came back")
     cut_off = "all => all.filter(it => it.getBoundingClientRect().right > innerWidth).length"
     assert page.locator("button, input, a").evaluate_all(cut_off) == 0

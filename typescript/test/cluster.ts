@@ -41,10 +41,10 @@ export class Cluster {
     this.#where = { cwd: folder, env: { ...process.env, XDG_STATE_HOME: folder } };
   }
 
-  /** Its links and prices outlast a busy machine's pauses, so a test sends each order once. */
-  static async start(): Promise<Cluster> {
+  /** By default its links and prices outlast a busy machine's pauses, so a test sends each order once. */
+  static async start(options = ["--stale-after", "60s"]): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "tidewater-")));
-    const up = cluster.spawn("up", "--ledgers", "1", "--relays", "1", "--stale-after", "60s");
+    const up = cluster.spawn("up", "--ledgers", "1", "--relays", "1", ...options);
     cluster.url = (await firstResult(up)).http!;
     cluster.fingerprint = (await cluster.run("init", "fingerprint")).fingerprint!;
     await cluster.shell(`keys=tidewater-data/keys/operator-tidewater

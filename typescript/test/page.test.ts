@@ -544,22 +544,30 @@ test("a tab that is shown again calls no old figure current", async (context) =>
   await see(panel(page, "Margin"), "Not current: it is being read again");
 });
 
-test("the liquidation price counts an order that would rest", async (context) => {
+test("the liquidation price counts an order that would rest, or a stop", async (context) => {
   const page = await visit(context);
   const { client } = await signIn(page);
   await resultOf(page, () => buy(page, "0.1"));
-  const price = Math.round(0.97 * Number((await client.listings()).markets[0]!.mark));
-  await button(page, "Limit").click();
-  await field(page, "Price").fill(String(price));
-  await field(page, "Size").fill("0.5");
+  const mark = Number((await client.listings()).markets[0]!.mark);
   const figure = page.locator("dt", { hasText: "Liquidation price once filled" }).locator("+ dd");
-  const shown = Number((await figure.innerText()).replaceAll(",", ""));
+  for (const [type, level, price] of [
+    ["Limit", "Price", Math.round(0.97 * mark)],
+    ["Stop", "Trigger", Math.round(1.03 * mark)],
+  ] as const) {
+    await field(page, "Size").fill("");
+    await figure.waitFor({ state: "hidden" });
+    await button(page, type).click();
+    await page.getByRole("checkbox", { name: "Reduce only" }).uncheck();
+    await field(page, level).fill(String(price));
+    await field(page, "Size").fill("0.5");
+    const shown = Number((await figure.innerText()).replaceAll(",", ""));
 
-  // At that mark, with both parts held, equity is the maintenance margin.
-  const [{ margin, positions }, { markets }] = [await client.account(), await client.listings()];
-  const equity = +margin.credit + +margin.cash + 0.6 * shown - +positions[0]!.cost - 0.5 * price;
-  const maintenance = 0.6 * shown * +markets[0]!.market.maintenance_margin;
-  assert.ok(Math.abs(equity - maintenance) < 0.02 * maintenance, `${shown}: ${equity}`);
+    // At that mark, with both parts held, equity is the maintenance margin.
+    const [{ margin, positions }, { markets }] = [await client.account(), await client.listings()];
+    const equity = +margin.credit + +margin.cash + 0.6 * shown - +positions[0]!.cost - 0.5 * price;
+    const maintenance = 0.6 * shown * +markets[0]!.market.maintenance_margin;
+    assert.ok(Math.abs(equity - maintenance) < 0.02 * maintenance, `${type} ${shown}: ${equity}`);
+  }
 });
 
 test("a whole history has no warning, and lists every fill", async (context) => {
@@ -618,7 +626,7 @@ test("an outcome that the ledger has forgotten comes from the history, even afte
   await buy(page, "0.1");
   await eventually(async () => (await client.account()).orders.length);
   await signOut(page);
-  await see(page, "Do not repeat it yet");
+  await see(page, /Do not repeat it yet.* Its size was 0.1, and its deadline was .* UTC/);
   hasForgotten = true;
   await see(page.getByRole("log"), "The history shows it as open, with 0 of 0.1 filled.");
   assert.deepEqual(await page.evaluate(() => Object.keys(localStorage)), []);
@@ -784,6 +792,43 @@ test("a resting order's fill and a stop that finds nothing are told, and kept", 
   await see(panel(page, "Activity"), /^filled$/);
 });
 
+test("a stop that is too large for its account says so when it fires", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  const trigger = { type: "stop", mark: "1000000" } as const;
+  await client.order(orders.market(1, "sell", "100", { trigger }));
+  await see(panel(page, "News"), /in ETH ended, because the account lacked the margin for it/);
+  await button(page, "Order history").click();
+  await see(panel(page, "Activity"), "cancelled, because the account lacked the margin for it");
+});
+
+test("the warning comes at the account's own margin call", async (context) => {
+  const page = await visit(context);
+  const { client, file } = await signIn(page);
+  await client.order(orders.market(0, "buy", "0.6"));
+  await see(panel(page, "Activity"), "Long 0.6");
+  const warning = page.getByRole("alert", { name: "Margin warning" });
+  assert.equal(await warning.count(), 0);
+  await cluster.shell("tidewater prefer margin-call 5", file);
+  await see(warning, "Margin is low");
+});
+
+test("a lapse is told, and its units come back as free funds", async (context) => {
+  const brief = await Cluster.start(["--stale-after", "5s", "--seizure-window", "5s"]);
+  const page = await visit(context, `${brief.url}/trade`);
+  context.after(() => brief.stop());
+  const { key, client } = await brief.trader();
+  await openAccount(page, await addressOf(key.publicKey));
+  await see(panel(page, "Liens"), "Free funds: 10,000 SALT");
+  const lien = await client.lock("SALT", "100", "20s");
+  await see(panel(page, "Liens"), "Free funds: 9,900 SALT");
+  await see(
+    panel(page, "News"),
+    `100 SALT of lien ${lien.id} no longer counts as margin, and comes back as free funds`,
+  );
+  await see(panel(page, "Liens"), "Free funds: 10,000 SALT");
+});
+
 test("a Close that fills in part says what is still open", async (context) => {
   const page = await visit(context);
   const { client } = await signIn(page);
@@ -849,6 +894,8 @@ test("in a crash a phone warns, adds margin within a budget, and accounts for wh
     return box.y >= 0 && box.y + box.height <= 740;
   };
 
+  await page.locator("header").first().scrollIntoViewIfNeeded();
+  assert.ok(await isInView(page.locator("header dt", { hasText: "Margin ratio" })));
   await panel(page, "Book").scrollIntoViewIfNeeded();
   await fallTo(0.955);
   const warning = page.getByRole("alert", { name: "Margin warning" });
@@ -898,7 +945,7 @@ test("in a crash a phone warns, adds margin within a budget, and accounts for wh
     /buy order in BTC ended, because the account was being liquidated/,
   ])
     await see(panel(page, "Activity"), why);
-  await see(page.locator('[data-label="Seized"] .sell'), /^[\d,.]+$/);
+  await see(page.locator('[data-label="Seized"] .sell'), /^[\d,]+(\.\d\d?)?$/);
   assert.ok(await page.locator("html").evaluate((it) => it.scrollWidth <= it.clientWidth));
   await client.trade([orders.market(sol, "sell", "1000000", { reduce_only: true })]);
   await button(account, "Got it").click();
