@@ -35,7 +35,7 @@ pub struct Target {
     #[arg(long, env = "TIDEWATER_CLOCK_SKEW_MAX", value_name = "DURATION", display_order = 802)]
     #[arg(default_value_t = Options::default().clock_skew_max)]
     clock_skew_max: Span,
-    /// Through a gateway: take its word for results and reads, as TIDEWATER_TRUSTS_GATEWAY=1 does
+    /// Through a gateway: take its word for results and reads
     // See `Options::trusts_gateway` for what it gains, and why it is off.
     #[arg(long, display_order = 803)]
     trusts_gateway: bool,

@@ -109,8 +109,8 @@ pub struct Options {
     pub gateway: Option<Endpoint>,
     /// Believe the gateway's results and reads, which a replica must otherwise have signed. That saves
     /// a signature's check for each block and read, and lets `overloaded` be final at once. It is off
-    /// unless `TIDEWATER_TRUSTS_GATEWAY` is 1, because a lie could get a payment signed twice, so turn
-    /// it on only for a gateway that you run (journal/signed-answers.md).
+    /// by default, because a lie could get a payment signed twice, so turn it on only for a gateway
+    /// that you run (journal/signed-answers.md).
     pub trusts_gateway: bool,
     /// How old a proven state may be, by this machine's clock.
     pub proof_age_max: Span,
@@ -135,8 +135,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             gateway: None,
-            trusts_gateway: std::env::var_os("TIDEWATER_TRUSTS_GATEWAY")
-                .is_some_and(|it| it == "1"),
+            trusts_gateway: false,
             proof_age_max: Span::seconds(10),
             key_memory: Arc::new(key_memory::InProcess::default()),
             deadline: Span::seconds(20),

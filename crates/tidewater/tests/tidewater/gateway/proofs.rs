@@ -139,12 +139,10 @@ async fn the_command_line_shows_a_gateways_word_only_if_it_is_told_to_trust_it()
         };
         let by_option = async || rig.shell.run(&format!("{line} --trusts-gateway")).await;
         becomes(Some(json!("9999")), async || figure(&by_option().await)).await;
-        let with = async |value| {
-            rig.shell.command(&line).env("TIDEWATER_TRUSTS_GATEWAY", value).output().await.unwrap()
-        };
-        becomes(Some(json!("9999")), async || figure(&with("1").await)).await;
         becomes(true, async || {
-            let output = with("0").await;
+            // This variable is for programs that have no deployment file, and they may share a shell.
+            let mut command = rig.shell.command(&line);
+            let output = command.env("TIDEWATER_TRUSTS_GATEWAY", "1").output().await.unwrap();
             assert_eq!((figure(&output), output.status.success()), (None, false));
             String::from_utf8_lossy(&output.stderr).contains("is not proven")
         })
