@@ -192,6 +192,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A cheaper drill](cheaper-drill.md)
 - [Scenarios that had never been run](new-scenarios.md)
 - [Checking the promises from outside](independent-check.md)
+- [The reproduction scripts, run against 0.5.0](outside-scripts.md)
 - [Checking every promise of 0.3.0](checking-every-promise.md)
 - [Trying to break revocations, moves and early credits](breaking-the-last-protocols.md)
 - [Trying to break signed answers and reopening](breaking-signed-answers-and-reopening.md)
