@@ -52,6 +52,12 @@ _INTERRUPTIONS: list[Json] = [
     {"kind": "stall"},
 ]
 _KILL_ALL: Json = {"kind": "kill", "replicas": "all"}
+#: What strikes a ledger's other servers at the same time as each of these faults of its replicas.
+_OF_OBSERVERS: Json = {"pause": {"kind": "kill", "replicas": "observers:1"}}
+_OF_VENUES_SERVERS: Json = _OF_OBSERVERS | {
+    "partition": {"kind": "kill", "replicas": "feed_servers:2"},
+    "stall": {"kind": "pause", "replicas": "feed_servers:1"},
+}
 _SLOTS = len(_LOST_DISKS) + len(_INTERRUPTIONS) + 1
 
 
@@ -99,9 +105,12 @@ class Plan:
         faults = self._shuffled(_INTERRUPTIONS)
         for slot, loss in zip((0, 3), self._shuffled(_LOST_DISKS), strict=True):
             faults.insert(slot + self._random.randrange(2), loss)
+        of_servers = _OF_VENUES_SERVERS if ledger == LEDGERS[0] else _OF_OBSERVERS
         for at, fault in zip(self._slots(), [*faults, _KILL_ALL], strict=True):
-            seconds = self._random.uniform(1, 2.5)
-            self.events.append(fault | {"ledger": ledger, "at": at, "for": seconds})
+            when = {"ledger": ledger, "at": at, "for": self._random.uniform(1, 2.5)}
+            self.events.append(fault | when)
+            if fault["kind"] in of_servers:
+                self.events.append(of_servers[fault["kind"]] | when)
 
     def _draw_relay_and_gateway_faults(self) -> None:
         stop, one_way, lag, *others = (
