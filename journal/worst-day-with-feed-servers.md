@@ -69,3 +69,10 @@ That was not traced. Two hosts took 1.8 and 3.9 threads from followers meanwhile
 1. **Eight threads are four cores,** and a leader needs about 3.5 threads beside execution. Signature checks, sending the log and shedding would have to leave its machine, or cost half as much.
 2. **Execution.** A quiet follower needs half of each second for a quarter of the orders and all of the liquidation. All orders would take it past a whole second.
 3. **Clients or gateways that wait for a replica that is cut off.** Trace this first, on one machine with a partition.
+
+## The rate that holds
+
+The last rate that passed, 175,000 orders a second, is from one run before there were observers. One machine cannot give the venue's replicas eight threads each, so the same 16 machines must say:
+
+1. What is the largest scale of `worst-day` that passes three times of three now?
+2. At full size, with a follower paused for 2 s, how long after the venue's commit does a trader see its margin?
