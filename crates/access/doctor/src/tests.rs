@@ -339,6 +339,24 @@ fn a_closed_ledger_is_named_with_the_steps_that_are_left() {
 }
 
 #[test]
+fn a_closed_venues_old_price_is_an_error_only_if_its_feeds_need_starting() {
+    let (price, stale) = (Some(Price::whole(1)), &["venue_paused", "prices_stale"][..]);
+    for (price, silent, expected) in
+        [(price, false, &stale[..1]), (price, true, stale), (None, false, stale)]
+    {
+        let mut facts = healthy();
+        facts.risk.as_mut().unwrap().pause = Some(Pause::Restored);
+        facts.ledgers[0].reporters =
+            vec![ListedReporter { key: Key([1; 32]), reported_at: None, silent }];
+        let asset = &mut facts.listings.as_mut().unwrap().assets[0];
+        (asset.price, asset.doubt) = (price, Some(Doubt::Old));
+        let mut codes = Vec::from_iter(facts.diagnose().iter().map(|it| it.code));
+        codes.sort_by_key(|it| *it == "prices_stale");
+        assert_eq!(codes, expected);
+    }
+}
+
+#[test]
 fn the_wait_for_a_slow_ledgers_next_block_is_no_clock_error() {
     let at = |seconds| Stamp(0).after(Span::seconds(seconds));
     let errors = [96, 100, 109, 114].map(|now| clock_error(at(100), Span::seconds(10), at(now)));

@@ -63,14 +63,23 @@ fn silent_reporters(facts: &Facts) -> Option<Finding> {
     })
 }
 
+/// Such a venue keeps its backup's prices, which turn old as soon as the reporters move on.
+fn is_closed_and_reported(facts: &Facts) -> bool {
+    let all = &facts.ledgers[LedgerId::VENUE.index()].reporters;
+    facts.risk.as_ref().is_some_and(|it| it.pause == Some(Pause::Restored))
+        && all.iter().filter(|it| !it.silent).count() > all.len() / 2
+}
+
 fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
     let markets = listings.markets.iter().filter(|it| it.status != MarketStatus::Delisted);
-    let markets = markets.map(|it| (&it.market.name, it.doubt));
+    let markets = markets.map(|it| (&it.market.name, it.mark, it.doubt));
     let assets = listings.assets.iter().filter(|it| !facts.has_left(it.asset.ledger));
-    let assets = assets.map(|it| (&it.asset.name, it.doubt));
+    let assets = assets.map(|it| (&it.asset.name, it.price, it.doubt));
     let (mut old, mut suspect, mut halted) = (vec![], vec![], vec![]);
-    for (name, doubt) in markets.chain(assets) {
+    let stands_still = is_closed_and_reported(facts);
+    for (name, price, doubt) in markets.chain(assets) {
         match doubt {
+            Some(Doubt::Old) if stands_still && price.is_some() => {}
             Some(Doubt::Old) => old.push(name.clone()),
             Some(Doubt::Suspect { reported }) => suspect.push(format!("{name} at {reported}")),
             Some(Doubt::Halted) => halted.push(name.clone()),

@@ -277,9 +277,15 @@ impl Pricing {
         status: MarketStatus,
         pause: Option<Pause>,
     ) -> bool {
-        // Reports vouch for the accepted price. A short pause may trail that, but ends no doubt.
-        let is_left_behind =
-            self.is_behind() && (pause.is_none_or(|it| it == Pause::Restored) || self.is_unsure());
+        // Reports vouch for the accepted price, and not for one that has been left behind it.
+        let is_left_behind = self.is_behind()
+            && match pause {
+                None => true,
+                // An old price starts its hold again, and the repairs wait for that hold to end.
+                Some(Pause::Restored) => !self.is_suspect(),
+                // A short pause may trail the reports, but ends no doubt.
+                Some(Pause::Sweep | Pause::WriteDown) => self.is_unsure(),
+            };
         let is_old =
             self.price == Price::ZERO || !self.was_heard_within(age_max, now) || is_left_behind;
         let doubt = match status {

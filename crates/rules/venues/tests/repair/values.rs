@@ -121,3 +121,59 @@ fn a_closed_venue_takes_the_first_price_of_an_asset_and_no_other() {
     };
     assert_eq!(prices[1..], priced(101));
 }
+
+/// A closed venue whose reporters have moved a little from the backup's prices, and have then jumped.
+fn closed_with_a_jump(mark: u64, salt_price: Price) -> World {
+    let (mut world, backup) = settled_at(Price(1_100_000));
+    world.mark = 101;
+    world.restore_venue(&backup);
+    world.relay();
+    assert_eq!(doubts(&world), [Some(Doubt::Old); 2]);
+    (world.mark, world.salt_price) = (mark, salt_price);
+    world.relay();
+    world
+}
+
+/// Those of the mark and of SALT.
+fn doubts(world: &World) -> [Option<Doubt>; 2] {
+    let Ok(View::Listings(listings)) = world.venue.query(&Query::Listings) else { panic!() };
+    [listings.markets[0].doubt, listings.assets[0].doubt]
+}
+
+fn repair_price(world: &World) -> Option<Price> {
+    let Ok(View::RepairPrices(prices)) = world.venue.ledger.query(&Query::RepairPrices) else {
+        panic!()
+    };
+    prices.first().map(|it| it.price)
+}
+
+#[test]
+fn a_closed_venue_accepts_a_jump_after_a_minute() {
+    let (mark, price) = (Price::whole(300), Price(400_000));
+    let mut world = closed_with_a_jump(300, price);
+    for _ in 0..59 {
+        world.pass(Span::seconds(1));
+    }
+    assert_eq!(repair_price(&world), None);
+    let held = doubts(&world);
+    world.pass(Span::seconds(1));
+    assert_eq!(repair_price(&world), Some(price));
+    assert_eq!(held, [mark, price].map(|reported| Some(Doubt::Suspect { reported })));
+    world.repair(NO_LIMIT);
+    assert_eq!((world.statement().0.applied, doubts(&world)), (true, [None; 2]));
+}
+
+#[test]
+fn a_closed_venue_shows_a_jump_that_the_operators_must_confirm() {
+    let price = Price(50_000);
+    let mut world = closed_with_a_jump(101, price);
+    for _ in 0..70 {
+        world.pass(Span::seconds(1));
+    }
+    assert_eq!(doubts(&world), [Some(Doubt::Old), Some(Doubt::Suspect { reported: price })]);
+    assert_eq!(repair_price(&world), None);
+    let of = Priced::Asset { asset: SALT };
+    world.operate_venue(Operation::ConfirmPrice { of, price }).unwrap();
+    world.relay();
+    assert_eq!(repair_price(&world), Some(price));
+}
