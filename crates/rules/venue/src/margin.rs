@@ -133,6 +133,26 @@ impl AccountRef<'_> {
         backing
     }
 
+    /// The same after a withdrawal, which earlier locks under a [short reserve](crate::reserves) may not back.
+    pub(crate) fn backing_left(
+        &self,
+        treasury: &Treasury,
+        holdings: &[Holding],
+        net_cash: Usd,
+        engaged: bool,
+    ) -> Backing {
+        let mut backing = self.backing(treasury, holdings, net_cash, engaged);
+        for holding in holdings.iter().filter(|it| self.loses_whole_price(it)) {
+            let (asset, claimed) = (self.asset(holding), holding[Phase::Backing].claimed);
+            if self.backs_new_risk(holding) {
+                let credit = asset.credit_low(self.held_before_fall(asset, claimed));
+                backing.credit -= credit;
+                backing.withheld += credit;
+            }
+        }
+        backing
+    }
+
     /// The cash from the unconfirmed seizures of `holding` whose liens back no new risk.
     pub(crate) fn doubtful_cash(&self, holding: &Holding) -> Usd {
         match self.backs_new_risk(holding) {

@@ -5,16 +5,22 @@
 //! Nobody is liquidated for the missing share, which the signers may have misreported and anyone can cover.
 //! So liquidation counts earlier locks at the whole price, and an account whose locks it would count
 //! for more than the reserve holds may add no risk.
+//!
+//! A withdrawal from behind a position adds risk too. So the account's other collateral must cover what is
+//! left, and those locks then count as [added](crate::collateral::falls), as if it had released and locked them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{ASSETS_MAX, Asset, AssetId, LedgerId, Message, Rate, ShortReserve, Usd};
+use wire::{ASSETS_MAX, Amount, Asset, AssetId, LedgerId, Message, Rate, ShortReserve, Usd};
 
+use crate::change::Changing;
 use crate::math::worth_floor;
 use crate::parts::Shared;
 use crate::scopes::AccountRef;
+use crate::state::claim_rows::Amendment;
 use crate::state::collections::Sorted;
 use crate::state::holding::Holding;
+use crate::state::listings::AssetState;
 
 /// Credit that lacks backing by no more than this stops no trading, so that dust cannot.
 const UNBACKED_MAX: Usd = Usd::whole(1);
@@ -50,22 +56,54 @@ impl Reserves {
     }
 }
 
+impl AssetState {
+    /// Whether `credit` is more than the backed share of so many `units` would fetch.
+    fn lacks_backing(&self, credit: Usd, units: Amount) -> bool {
+        let backed = self.pricing.backed_part(self.pricing.price);
+        self.pricing.backed.is_some()
+            && credit - worth_floor(units, backed, self.terms.conversion_fee) > UNBACKED_MAX
+    }
+}
+
 impl AccountRef<'_> {
-    /// An asset whose earlier locks give it more credit against a breach than their backed share would fetch.
+    /// An asset that counts for more against a breach than its backed share would fetch. That is in earlier
+    /// locks, or in the cash from a seizure that awaits its price.
     #[inline(always)]
     pub(crate) fn unbacked_asset(&self) -> Option<AssetId> {
-        if self.shared.reserves.0.is_empty() {
-            return None;
-        }
-        self.account.holdings.iter().find(|it| self.is_unbacked(it)).map(|it| it.asset)
+        if self.shared.reserves.0.is_empty() { None } else { self.find_unbacked_asset() }
     }
 
     #[cold]
+    fn find_unbacked_asset(&self) -> Option<AssetId> {
+        let held = self.account.holdings.iter().filter(|it| self.is_unbacked(it));
+        let sold = (self.provisional_sales())
+            .filter(|(asset, it)| self.shared.listings[*asset].lacks_backing(it.raised, it.units));
+        held.map(|it| it.asset).chain(sold.map(|(asset, _)| asset)).next()
+    }
+
     fn is_unbacked(&self, holding: &Holding) -> bool {
         let Ok(asset) = self.shared.listings.asset(holding.asset) else { return false };
         let units = self.vouched_for(asset, holding.live() + holding.lapsed());
-        let backed = asset.pricing.backed_part(asset.pricing.price);
-        asset.credit(units) - worth_floor(units, backed, asset.terms.conversion_fee) > UNBACKED_MAX
+        asset.lacks_backing(asset.credit(units), units)
+    }
+
+    /// Whether a withdrawal that leaves `holding` makes its units count as added.
+    pub(crate) fn loses_whole_price(&self, holding: &Holding) -> bool {
+        !self.shared.reserves.0.is_empty()
+            && !self.account.positions().is_empty()
+            && self.is_unbacked(holding)
+    }
+}
+
+impl Changing<'_> {
+    /// Must follow each release, and come with each payout or transfer.
+    pub(crate) fn give_up_whole_prices(&mut self) {
+        let (holdings, owner) = (self.account.holdings.iter(), self.account.key);
+        let unbacked = holdings.filter(|it| self.read().loses_whole_price(it));
+        for asset in Vec::from_iter(unbacked.map(|it| it.asset)) {
+            let units = Amount::ZERO;
+            self.claims.amend(Amendment::LockAfterFall { asset, owner, units, may_lower: true });
+        }
     }
 }
 

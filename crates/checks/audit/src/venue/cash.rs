@@ -186,12 +186,13 @@ impl Venue {
 
     /// A release or a payout must leave both initial margin and a share of notional covered.
     pub(super) fn require_withdrawable(
-        &self,
+        &mut self,
         account: Key,
         what: &str,
         check: Check,
         out: &mut Findings,
     ) {
+        self.note_withdrawal_in_shortage(account);
         let share = self.world.terms.withdrawal_margin;
         if self.is_v1() {
             self.require_fresh_marks(account, what, out);

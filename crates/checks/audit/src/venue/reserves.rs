@@ -7,15 +7,32 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use wire::*;
 
 use super::Venue;
+use super::links::Lean;
 use crate::money::Executed;
 use crate::report::{Findings, require};
-use crate::wide::{ONE, wide};
+use crate::wide::{ONE, Wide, wide};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Reserves {
     backed: BTreeMap<(LedgerId, AssetId), Rate>,
     /// Those that the statement which is arriving has yet to repeat.
     unstated: Vec<(LedgerId, AssetId)>,
+}
+
+#[derive(Clone, Copy)]
+struct EarlierLocks {
+    asset: AssetId,
+    credit: Wide,
+    /// What their backed share would fetch.
+    backed: Wide,
+    rounding: Wide,
+}
+
+impl EarlierLocks {
+    fn are_unbacked(&self, lean: Lean) -> bool {
+        let slack = if lean == Lean::Surely { self.rounding } else { -self.rounding };
+        self.credit > self.backed + wide(Usd::whole(1)) + slack
+    }
 }
 
 impl Reserves {
@@ -78,24 +95,45 @@ impl Venue {
         self.backed_share(asset).map_or(price, part)
     }
 
+    /// An account's earlier locks in each asset that is short, where the audit can tell them.
+    fn earlier_locks(&self, account: Key) -> impl Iterator<Item = EarlierLocks> {
+        let (book, now) = (self.book(account), self.world.now());
+        self.reserves.backed.keys().filter_map(move |&(_, asset)| {
+            let share = self.backed_share(asset)?;
+            let units = book.units(asset).min(self.held_before_fall(account, asset)?);
+            Some(EarlierLocks {
+                asset,
+                credit: now.after_haircut(asset, units),
+                backed: self.world.fetches(asset, units).times(share),
+                // The backed price is rounded, by up to a millionth for each unit.
+                rounding: wide(units) / ONE + book.rounding(),
+            })
+        })
+    }
+
     /// Liquidation counts earlier locks at the whole price. So a fill adds no risk to an account while
     /// their credit is over a dollar more than their backed share would fetch.
     pub(super) fn require_backed_credit(&self, account: Key, out: &mut Findings) {
-        let (book, now) = (self.book(account), self.world.now());
-        for &(_, asset) in self.reserves.backed.keys() {
-            let Some(share) = self.backed_share(asset) else { continue };
-            let earlier = self.held_before_fall(account, asset).unwrap_or_default();
-            let units = book.units(asset).min(earlier);
-            let credit = now.after_haircut(asset, units);
-            let backed = self.world.fetches(asset, units).times(share);
-            // The backed price is rounded, by up to a millionth for each unit.
-            let slack = wide(Usd::whole(1)) + wide(units) / ONE + book.rounding();
+        for locks @ EarlierLocks { credit, backed, .. } in self.earlier_locks(account) {
             require!(
                 out,
-                credit <= backed + slack,
+                !locks.are_unbacked(Lean::Surely),
                 UncoveredRisk,
                 "a fill added risk to {account}, whose ${credit} of credit is backed by ${backed}"
             );
+        }
+    }
+
+    /// Such locks count as added once their owner withdraws from behind a position.
+    pub(super) fn note_withdrawal_in_shortage(&mut self, account: Key) {
+        if self.book(account).positions().next().is_none() {
+            return;
+        }
+        let unbacked = self.earlier_locks(account).filter(|it| it.are_unbacked(Lean::Maybe));
+        for locks in Vec::from_iter(unbacked) {
+            let held = locks.are_unbacked(Lean::Surely).then_some(Amount::ZERO);
+            self.doubts.held_before.insert((locks.asset, account), held);
+            self.accounts.entry(account).or_default().locked_at = self.now.stamp;
         }
     }
 

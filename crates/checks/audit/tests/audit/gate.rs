@@ -67,6 +67,15 @@ impl Gated {
         self.run_bridge(true);
     }
 
+    fn deposit_and_lock(&mut self, name: &str, whole: u64) -> LienId {
+        self.deposit(trader(name).public(), whole);
+        let (amount, life) = (Amount::whole(whole), Span::hours(2));
+        match self.world.run(FIRST, &trader(name), Action::Lock { asset: DOLLARS, amount, life }) {
+            Ok(Done::Lien { lien }) => lien.id,
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn ask_to_redeem(&mut self, name: &str, whole: u64) {
         let (amount, fee_max) = (Amount::whole(whole), Amount::whole(1));
         let redeem = Action::Redeem { asset: DOLLARS, amount, to: "a bank".into(), fee_max };
@@ -324,6 +333,41 @@ fn a_fill_that_adds_risk_on_the_missing_share_is_caught() {
     catches(&gated.world, Check::UncoveredRisk, "$1100 of credit is backed by $1089", |tape| {
         tape.deployment.assets[DOLLARS.index()].haircut = Rate::ZERO;
     });
+}
+
+#[test]
+fn a_release_that_leaves_a_position_on_the_missing_share_is_caught() {
+    let mut gated = Gated::new();
+    let short = trader("short");
+    let lien = gated.deposit_and_lock("short", 7_000);
+    gated.world.pass(120);
+    gated.world.trade(&trader("long"), &short, 100);
+    gated.report_share(99);
+    let release = Action::Release { lien, amount: Some(Amount::whole(10)) };
+    gated.world.run(VENUE, &short, release).unwrap();
+    catches(&gated.world, Check::UncoveredRelease, "needing $950, with $500", |tape| {
+        tape.deployment.assets[DOLLARS.index()].haircut = Rate::ZERO;
+    });
+}
+
+#[test]
+fn an_audit_that_resumes_anywhere_follows_locks_that_a_release_has_put_at_the_backed_share() {
+    let mut gated = Gated::new();
+    let short = trader("short");
+    let lien = gated.deposit_and_lock("short", 7_000);
+    gated.world.lock(&short, COINS, 1_000, Span::hours(2));
+    gated.world.pass(120);
+    gated.world.trade(&trader("long"), &short, 10);
+    gated.report_share(10);
+    let start = gated.world.tape.records.len();
+    let release = Action::Release { lien, amount: Some(Amount::whole(10)) };
+    gated.world.run(VENUE, &short, release).unwrap();
+    gated.world.pass(3);
+    gated.world.read_all(&[short.public()]);
+    let tape = &gated.world.tape;
+    for count in start - 1..tape.records.len() {
+        assert_eq!(resume_after(tape, count).violations, [], "after {count}");
+    }
 }
 
 #[test]

@@ -227,6 +227,7 @@ impl AccountMut<'_> {
         for position in Vec::from_iter(self.account.positions().nets()) {
             self.pay_funding(context, position.market);
         }
+        self.change(|owner| owner.give_up_whole_prices());
         self.use_credit();
     }
 }
@@ -243,7 +244,7 @@ impl Staged<'_> {
             let doubt = self.first_doubt().filter(|_| waits);
             return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
         }
-        let after = self.backing(treasury, &self.account.holdings, cash - value, engaged);
+        let after = self.backing_left(treasury, &self.account.holdings, cash - value, engaged);
         self.cover(treasury, &after, self.withdrawal_margin(&standing.exposure)).map(drop)
     }
 }

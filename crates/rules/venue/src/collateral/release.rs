@@ -89,7 +89,8 @@ impl Custody<'_> {
         self.issue_seizures(context, id, &mut plan);
         if amount > Amount::ZERO {
             self.change(id, |owner, treasury| {
-                owner.cut_claim(context, treasury, place, amount, ClaimChange::Released)
+                owner.cut_claim(context, treasury, place, amount, ClaimChange::Released);
+                owner.give_up_whole_prices();
             });
         }
         self.account_mut(id).use_credit();
@@ -161,7 +162,7 @@ impl AccountRef<'_> {
         let amount = match wanted {
             Some(wanted) => wanted.min(left),
             None => {
-                let backing = self.backing(treasury, &holdings, cash, engaged);
+                let backing = self.backing_left(treasury, &holdings, cash, engaged);
                 let spare = self.cover(treasury, &backing, required)?;
                 if !engaged && backing.cash < cash.min(Usd::ZERO) && self.expects_results() {
                     // A seizure that may be late is unconfirmed, so what is spare is not known yet.
@@ -177,7 +178,7 @@ impl AccountRef<'_> {
             }
         };
         self.shared.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
-        let backing = self.backing(treasury, &holdings, cash, engaged);
+        let backing = self.backing_left(treasury, &holdings, cash, engaged);
         self.cover(treasury, &backing, required)?;
         self.shared.without_dust(place, wanted, amount, left)
     }
@@ -198,7 +199,8 @@ impl AccountRef<'_> {
     fn spare_amount(&self, holdings: &[Holding], place: Place, spare: Usd) -> Amount {
         let phase = self.shared.phase(place);
         let holding = holdings.iter().find(|it| it.asset == place.asset && self.backs_new_risk(it));
-        let Some(holding) = holding.filter(|_| phase == Phase::Backing) else {
+        let holding = holding.filter(|it| phase == Phase::Backing && !self.loses_whole_price(it));
+        let Some(holding) = holding else {
             return Amount(u64::MAX);
         };
         let (asset, total) = (&self.shared.listings[place.asset], holding[Phase::Backing].claimed);

@@ -23,6 +23,8 @@ pub struct History {
     absurd: bool,
     /// Whether the fund gets deposits, which keep deficits away.
     funded: bool,
+    /// Whether reserves fall short.
+    has_shortages: bool,
 }
 
 pub fn seeds() -> impl Iterator<Item = u64> {
@@ -41,7 +43,8 @@ impl History {
             it.markets
                 .extend([2, 3, 4].map(|id| Market::standard(MarketId(id), &format!("M{id}"))));
         });
-        Self { desk, random: ChaCha8Rng::seed_from_u64(seed), absurd, funded: true }
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        Self { desk, random, absurd, funded: true, has_shortages: false }
     }
 
     /// A number from 1 to `usual`, or in an absurd history sometimes one of any size.
@@ -65,6 +68,9 @@ impl History {
         }
         self.desk.reporting ^= self.one_in(if self.desk.reporting { 100 } else { 10 });
         self.desk.dead_feeds ^= self.one_in(if self.desk.dead_feeds { 60 } else { 120 });
+        if self.has_shortages && self.one_in(12) {
+            self.report_reserve();
+        }
         self.deliver();
         self.deliver();
         let actions = (0..6).filter_map(|_| self.act()).collect();
@@ -91,6 +97,12 @@ impl History {
             let moved = wild.unwrap_or((price.wide() * (MICRO + step) / MICRO) as u64);
             *price = Price(moved).clamp(Price(1), Price::MAX);
         }
+    }
+
+    fn report_reserve(&mut self) {
+        let asset = AssetId(self.random.random_range(0..4));
+        let backed = n(["0", "0.3", "0.97", "0.99", "1", "1", "1"][self.random.random_range(0..7)]);
+        self.desk.inbox.push((ledger_of(asset), Message::Reserve { asset, backed }));
     }
 
     fn amount_of(&mut self, asset: AssetId) -> Amount {
@@ -271,6 +283,14 @@ fn in_overtime_money_is_conserved_and_a_restart_changes_nothing() {
         let overtime = Overtime { from: Height(1), heights: span.0 / PACE.0 };
         let desk = &mut history.desk;
         desk.inbox.extend(desk.peers.iter().map(|it| (it.ledger, Message::Overtime { overtime })));
+        assert_twin_agrees(history, reload);
+    }
+}
+
+#[test]
+fn under_short_reserves_money_is_conserved_and_a_restart_changes_nothing() {
+    for seed in seeds() {
+        let history = History { has_shortages: true, ..History::new(seed, seed % 4 == 3) };
         assert_twin_agrees(history, reload);
     }
 }

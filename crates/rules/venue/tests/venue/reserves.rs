@@ -146,3 +146,159 @@ fn a_ledger_is_believed_only_about_its_own_assets() {
     desk.tick();
     assert_eq!(doubt(&desk), None);
 }
+
+/// `A` is long $10,000 on two large liens of a dollar that is then a tenth backed, and on `sound` FERRO.
+fn long_in_a_shortage(sound: &str) -> (Desk, [LienId; 3]) {
+    let mut desk = usual();
+    desk.lock('B', FERRO, "10000000");
+    let liens =
+        [(USD, "200000"), (USD, "10300"), (FERRO, sound)].map(|it| desk.lock('A', it.0, it.1));
+    desk.cross('A', 'B', "100");
+    back(&mut desk, "0.1");
+    desk.tick();
+    (desk, liens)
+}
+
+/// Lets the mark slide until `A` is closed, and requires that it never owes more than is backed.
+fn assert_closed_within_backing(mut desk: Desk) {
+    for mark in (60..100).rev() {
+        desk.report_marks(&[&mark.to_string()]);
+        desk.finish_work();
+        let short = desk.account('A').claims.into_iter().filter(|it| it.asset == USD);
+        let missing = Usd(short.map(|it| it.amount.wide()).sum::<i128>() / 10 * 9);
+        assert!(desk.solvency('A') >= missing, "at {mark}, its loss rests on the missing share");
+    }
+    assert_eq!(desk.position('A'), n("0"));
+}
+
+#[test]
+fn no_release_leaves_a_position_on_the_missing_share() {
+    let (mut desk, [large, small, sound]) = long_in_a_shortage("1");
+    for lien in [large, small, sound] {
+        for amount in [None, Some("0.5")] {
+            assert_eq!(code(desk.release('A', lien, amount)), "price_in_doubt");
+        }
+    }
+    cross_at(&mut desk, 'B', 'A', "100", "100");
+    assert_eq!(desk.release('A', large, None), Ok(n("200000")));
+    assert_eq!(
+        desk.margin('A').credit,
+        n("10094.8"),
+        "with no position, the rest keep their price"
+    );
+}
+
+#[test]
+fn a_release_that_sound_collateral_covers_leaves_the_rest_at_the_backed_share() {
+    let (mut desk, [large, _, sound]) = long_in_a_shortage("5000");
+    let mut other = desk.clone();
+    assert_eq!(other.release('A', sound, None), Ok(n("3750")));
+    assert_eq!(other.margin('A').credit, n("21609.4"));
+
+    assert_eq!(desk.release('A', large, None), Ok(n("200000")));
+    assert_eq!(desk.release('A', sound, None), Ok(n("3750")));
+    let mut lied_to = desk.clone();
+    back(&mut lied_to, "0");
+    lied_to.wait(Span::seconds(2));
+    assert_eq!(lied_to.position('A'), n("100"), "a false report must liquidate nobody");
+    desk.venue = reload(&desk.venue);
+    assert_closed_within_backing(desk);
+}
+
+#[test]
+fn no_payout_or_transfer_leaves_a_position_on_the_missing_share() {
+    let mut desk = usual();
+    let sub = SubAccount::numbered(1).key(&key('A'));
+    desk.queue_lock(sub, FERRO, n("10"), DAY);
+    desk.fund_pool(FERRO, "1000000");
+    desk.join(&[('A', USD, "10300"), ('B', FERRO, "10000000"), ('L', FERRO, "100000")]);
+    hand_over(&mut desk, 'L', 'A', 9_750);
+    settle_up(&mut desk, 'L');
+    desk.cross('A', 'B', "100");
+    back(&mut desk, "0.1");
+    desk.wait(minutes(1));
+    let payout = |value| Action::Payout { asset: FERRO, value, cut_max: Rate::ZERO };
+    let transfer = |value| Action::TransferCash { from: key('A'), to: sub, value };
+    for [all, spare] in [["9750", "8750"].map(n).map(payout), ["9750", "8750"].map(n).map(transfer)]
+    {
+        let mut desk = desk.clone();
+        assert_eq!(code(desk.run('A', all)), "price_in_doubt");
+        desk.run('A', spare).unwrap();
+        assert_closed_within_backing(desk);
+    }
+}
+
+#[test]
+fn cash_that_was_seized_at_the_whole_price_bars_new_risk_too() {
+    let mut desk = usual();
+    desk.join(&[('A', USD, "1"), ('B', FERRO, "10000000")]);
+    desk.lock_for('A', USD, "10300", minutes(70));
+    desk.cross('A', 'B', "1000");
+    back(&mut desk, "0.1");
+    desk.set_status(BTC, MarketStatus::Halted);
+    desk.pass(minutes(72));
+    desk.set_status(BTC, MarketStatus::Open);
+    desk.wait(Span::seconds(2));
+    let held = desk.position('A').to_string();
+    cross_at(&mut desk, 'B', 'A', &held, "100");
+    assert!(desk.margin('A').cash > n("9000"), "{:?}", desk.margin('A'));
+    desk.lock('A', FERRO, "2000");
+    assert_eq!(code(desk.place('A', limit(Side::Buy, "100", "100"))), "price_in_doubt");
+    back(&mut desk, "1");
+    desk.wait(Span::seconds(2));
+    desk.cross('A', 'B', "100");
+}
+
+#[test]
+fn no_stop_or_amendment_adds_risk_and_each_kind_of_close_works() {
+    let mut desk = usual();
+    desk.join(&[('A', USD, "10300"), ('B', FERRO, "10000000")]);
+    desk.cross('A', 'B', "100");
+    let stop = |side, size, mark| NewOrder {
+        trigger: Some(Trigger::Stop { mark: n(mark) }),
+        ..market_order(side, size)
+    };
+    let amend = |id, price, size| Instruction::Amend {
+        order: OrderRef::Id(id),
+        price: n(price),
+        size: n(size),
+    };
+    let (bid, ..) = desk.place('A', limit(Side::Buy, "10", "96")).unwrap();
+    let (ask, ..) = desk.place('A', limit(Side::Sell, "10", "104")).unwrap();
+    desk.place('A', stop(Side::Buy, "10", "101")).unwrap();
+    desk.place('A', stop(Side::Sell, "20", "99")).unwrap();
+    back(&mut desk, "0.1");
+    desk.place('B', limit(Side::Sell, "1000", "103")).unwrap();
+
+    desk.report_marks(&["102"]);
+    desk.wait(Span::seconds(5));
+    assert_eq!(code(desk.instruct('A', amend(bid, "103", "10"))), "price_in_doubt");
+    assert_eq!(code(desk.instruct('A', amend(ask, "104", "101"))), "price_in_doubt");
+    let order = NewOrder { market: SOL, ..limit(Side::Sell, "1", "100") };
+    assert_eq!(code(desk.place('A', order)), "price_in_doubt");
+    assert_eq!(desk.position('A'), n("100"));
+
+    desk.place('B', limit(Side::Buy, "1000", "98.9")).unwrap();
+    desk.report_marks(&["99"]);
+    assert_eq!(desk.position('A'), n("80"), "its stop");
+    desk.instruct('A', amend(ask, "98.9", "10")).unwrap();
+    assert_eq!(desk.position('A'), n("70"), "an amendment");
+    let exit = NewOrder { reduce_only: true, ..market_order(Side::Sell, "1000") };
+    let closes = [market_order(Side::Sell, "10"), limit(Side::Sell, "10", "98.9"), exit];
+    desk.run('A', trade(closes.map(|order| Instruction::Place { order }))).unwrap();
+    assert_eq!(desk.position('A'), n("0"), "three closes in one command");
+}
+
+#[test]
+fn an_owner_cannot_choose_to_pay_with_it() {
+    let mut desk = usual();
+    let lien = desk.lock('A', USD, "1000");
+    let sound = desk.lock('A', FERRO, "1000");
+    desk.lose('A', 200);
+    let preference = Preference::SeizeFirst { asset: Some(USD) };
+    desk.run('A', Action::Prefer { account: None, preference }).unwrap();
+    back(&mut desk, "0.5");
+    assert_eq!(code(desk.run('A', Action::PayDebt { lien, value: None })), "price_in_doubt");
+    desk.release('A', sound, None).unwrap();
+    assert_eq!(Vec::from_iter(seized(&desk).iter().map(|it| it.0)), [sound]);
+}

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::Rules;
 use wire::*;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, ledger_of};
 
 const FINE: i128 = MICRO * FinePrice::PER_MICRO;
 
@@ -26,8 +26,8 @@ pub struct Shadow {
     records: Vec<HeldSeizure>,
     /// The assets in doubt, each with the suspect price, if any, that was last reported.
     fallen: BTreeMap<AssetId, Price>,
-    /// Those of them whose reserves have been announced as short.
-    short: Vec<AssetId>,
+    /// The backed share of those whose reserves are short.
+    short: BTreeMap<AssetId, Rate>,
 }
 
 #[derive(Clone, Default)]
@@ -88,9 +88,18 @@ impl Shadow {
     pub fn follow(&mut self, desk: &Desk, outcomes: &[Outcome]) {
         let listings = desk.listings();
         self.of(Key::FUND);
+        for (source, message) in &desk.input.inbox {
+            if let Message::Reserve { asset, backed } = *message
+                && *source == ledger_of(asset)
+            {
+                self.short.remove(&asset);
+                self.short.extend((backed < Rate::ONE).then_some((asset, backed)));
+            }
+        }
         for event in &desk.events {
             self.follow_falls(event);
             self.apply(event);
+            self.follow_shortages(event, &listings);
         }
         self.follow_further_holds(desk);
         self.follow_agents(&desk.input.commands, outcomes);
@@ -98,7 +107,7 @@ impl Shadow {
         let mut fund_balance = Usd::ZERO;
         for (key, rebuilt) in &mut self.accounts {
             let account = with_withheld_credit(desk.account_of(*key), desk, &listings);
-            rebuilt.check(&account, &listings, &self.fallen);
+            rebuilt.check(&account, &listings, &self.fallen, &self.short);
             rebuilt.note_ended(&account.order_options, desk.now);
             if *key == Key::FUND {
                 fund_balance = account.margin.balance;
@@ -193,14 +202,45 @@ impl Shadow {
         self.accounts.entry(key).or_default()
     }
 
-    fn follow_falls(&mut self, event: &Event) {
-        if let Event::Doubt { of: Priced::Asset { asset }, doubt } = *event {
-            self.short.retain(|it| *it != asset || doubt.is_some());
-            self.short.extend(matches!(doubt, Some(Doubt::ReserveShort { .. })).then_some(asset));
+    /// No fill adds risk on credit that lacks backing, and no withdrawal leaves a position on it.
+    fn follow_shortages(&mut self, event: &Event, listings: &Listings) {
+        match *event {
+            Event::Fill { account, fill } if fill.position.0.signum() == fill.size.0.signum() => {
+                assert_eq!(self.unbacked(account, listings), [], "a fill added risk")
+            }
+            Event::Claim { account, change: ClaimChange::Released, .. }
+            | Event::Cash {
+                account,
+                reason: CashReason::Payout { .. } | CashReason::Transfer { .. },
+                change: Usd(..0),
+                ..
+            } if !self.of(account).positions.is_empty() => {
+                let unbacked = self.unbacked(account, listings);
+                self.of(account).before_fall.extend(unbacked.into_iter().map(|it| (it, 0)));
+            }
+            _ => {}
         }
+    }
+
+    /// The assets whose earlier locks give over a dollar more credit than their backed share would fetch.
+    fn unbacked(&self, account: Key, listings: &Listings) -> Vec<AssetId> {
+        let Rebuilt { claims, before_fall, .. } = &self.accounts[&account];
+        let is_unbacked = |&(&id, &backed): &(&AssetId, &Rate)| {
+            let (asset, price) = (&listings.assets[id.index()].asset, price_of(listings, id));
+            let held = claims.iter().filter(|it| it.0.ledger == asset.ledger);
+            let held: i128 = held.map(|it| it.1.0.wide()).sum();
+            let units = before_fall.get(&id).map_or(held, |it| held.min(*it));
+            let fetch = discounted(units * backed_part(price, backed), asset.conversion_fee);
+            discounted(units * price, asset.haircut) - fetch > Usd::whole(1)
+        };
+        self.short.iter().filter(is_unbacked).map(|it| *it.0).collect()
+    }
+
+    fn follow_falls(&mut self, event: &Event) {
         match *event {
             Event::Doubt { of: Priced::Asset { asset }, doubt } => match doubt {
                 Some(Doubt::Suspect { reported }) => _ = self.fallen.insert(asset, reported),
+                Some(Doubt::ReserveShort { .. }) => _ = self.fallen.insert(asset, Price::MAX),
                 Some(_) => _ = self.fallen.entry(asset).or_insert(Price::MAX),
                 None => {
                     self.fallen.remove(&asset);
@@ -213,7 +253,7 @@ impl Shadow {
             Event::Claim { account, claim, change: ClaimChange::Locked, amount }
                 if amount > Amount::ZERO && self.fallen.contains_key(&claim.asset) =>
             {
-                let (ledger, is_short) = (claim.lien.ledger, self.short.contains(&claim.asset));
+                let (ledger, is_short) = (claim.lien.ledger, self.short.contains_key(&claim.asset));
                 let Rebuilt { claims, before_fall, .. } = self.of(account);
                 let held = claims.iter().filter(|it| it.0.ledger == ledger).map(|it| it.1.0.wide());
                 let held = held.sum();
@@ -422,7 +462,13 @@ impl Rebuilt {
         self.positions.extend((size != Size::ZERO).then_some((fill.market, (size, cost, funding))));
     }
 
-    fn check(&self, account: &Account, listings: &Listings, fallen: &BTreeMap<AssetId, Price>) {
+    fn check(
+        &self,
+        account: &Account,
+        listings: &Listings,
+        fallen: &BTreeMap<AssetId, Price>,
+        short: &BTreeMap<AssetId, Rate>,
+    ) {
         let positions =
             account.positions.iter().map(|it| (it.market, (it.size, it.cost, it.funding)));
         let claims = account.claims.iter().map(|it| (it.lien, (it.amount, it.expiry)));
@@ -456,10 +502,8 @@ impl Rebuilt {
             let added = (claimed(account, asset, Stage::Expiring) - held).max(0);
             let haircut = listings.assets[asset.index()].asset.haircut;
             let price = price_of(listings, asset);
-            let lower = match listings.assets[asset.index()].doubt {
-                Some(Doubt::ReserveShort { backed }) => price * backed.wide() / MICRO,
-                _ => fallen[&asset].wide().min(price),
-            };
+            let lower = fallen[&asset].wide().min(price);
+            let lower = short.get(&asset).map_or(lower, |backed| backed_part(lower, *backed));
             credit -= discounted(added * price, haircut) - discounted(added * lower, haircut);
         }
         let margin = account.margin;
@@ -490,6 +534,10 @@ fn with_withheld_credit(mut account: Account, desk: &Desk, listings: &Listings) 
     account.margin.credit += withheld;
     account.margin.equity += withheld;
     account
+}
+
+fn backed_part(price: i128, backed: Rate) -> i128 {
+    (price * backed.wide() / MICRO).max(price.min(1))
 }
 
 fn price_of(listings: &Listings, asset: AssetId) -> i128 {
