@@ -39,11 +39,35 @@ Past that, a holder can only reduce until it releases those locks. A dollar of u
 
 An account could have released its locks, added risk on other collateral, and locked as many units again at the whole price, since the venue remembered only what it held at its first lock in the doubt. Under a short reserve, each lock now lowers that to what it still holds.
 
+## An independent check
+
+A model that had not written the rule read every path that checks margin, and tried each in `tests/venue/reserves.rs`.
+
+| Tried, with a tenth backed | Result |
+| --- | --- |
+| An order in another market, a stop that opens, and amendments that cross or change sides | None adds risk |
+| Closing by a stop, an amendment, and three kinds of order in one command | Each works |
+| Paying a debt with the asset, by `pay_debt` or `seize_first` (half backed) | Refused, or sound collateral pays |
+| **A release, a payout or a transfer to a sub-account, with a position from before** | **Each could leave just initial margin at the backed share.** That is the state which the rule keeps a fill from reaching |
+| **A last seizure in a halt, then a close and a new order** | **It filled.** The units had become cash at the whole price, and the rule looked only at claims. That cash now bars new risk too |
+
+| For withdrawals | Outcome |
+| --- | --- |
+| Let only the short asset leave | Unsound. A part of a large lien that stays behind is the same state |
+| Refuse any that leaves the account barred | Sound, but an owner of two liens could never release the first |
+| **The other collateral must cover what is left, and the earlier locks then count as added** | Chosen. The owner could already reach that state by releasing and locking again. A false report liquidates nobody, since the position does not rest on those units |
+
+No random history had a short reserve before. The venue's now do, beside a twin that restarts at every block, and so do the audit's. 500 of the audit's were clean.
+Those have no restores, which were only read, beside the existing test that a statement replaces the shares.
+
+A holder who lacks initial margin at the backed share can close only within 0.25% of the mark, as in any doubt. That stays, since a worse price could pass the missing share to a second account.
+
 ## What it costs
 
 Nothing is seized from or drawn in an asset in doubt. After a restore that lost a seizure, the fund could once pay for the cover directly. Now somebody covers first, and the fund repays them.
 
-Positions that were open before the shortage still count the whole price for a breach. That is the price of liquidating nobody on the signers' word, and is a known issue. So is a jump past maintenance margin under a small shortage, since bankruptcy also goes by the whole price.
+Positions that were open before the shortage still count the whole price for a breach. That is the price of liquidating nobody on the signers' word, and is a known issue. An owner can still leave such a position with less behind it, by letting a lien lapse.
+A jump past maintenance margin under a small shortage is a known issue too, since bankruptcy also goes by the whole price.
 
 The frozen venues matched on `Doubt` with no wildcard, so three of their matches gained an arm that cannot be reached.
 

@@ -11,6 +11,7 @@ use crate::tape::audit;
 use crate::world::*;
 
 mod firms;
+mod shortages;
 
 const STEPS: usize = 1_200;
 const THREADS: usize = 4;
@@ -22,6 +23,8 @@ struct Chaos {
     liens: Vec<(SecretKey, LienId)>,
     /// The accounts that use all that version 4 added for trading firms, each with its parent.
     firms: Vec<(SecretKey, Key)>,
+    /// The asset whose reserve may fall short.
+    gated: Option<AssetId>,
 }
 
 impl Chaos {
@@ -35,7 +38,14 @@ impl Chaos {
             it.venue.settlement_interval = Span::seconds(9);
             it.overtime = it.overtime.and(Some(overtime));
         });
-        Self { world, rng: ChaCha8Rng::seed_from_u64(seed), traders, liens: vec![], firms: vec![] }
+        Self {
+            world,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            traders,
+            liens: vec![],
+            firms: vec![],
+            gated: None,
+        }
     }
 
     /// Takes up to `most` steps.
@@ -46,6 +56,9 @@ impl Chaos {
     fn step(&mut self) {
         if !self.firms.is_empty() && self.rng.random() {
             return self.step_of_a_firm();
+        }
+        if let Some(asset) = self.gated.filter(|_| self.rng.random_ratio(1, 60)) {
+            return self.report_reserve(asset);
         }
         let owner = self.traders[self.rng.random_range(0..self.traders.len())].clone();
         let asset = AssetId(self.rng.random_range(0..2));
