@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use host::Host;
 use host::frame::{self, FrameReader, FrameWriter};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
 use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, ServerInfo, Stamp, decode, encode};
@@ -23,7 +23,7 @@ use crate::driver::{
 };
 
 /// How long connecting, TLS and the greeting may take together.
-const OPENING_MAX: Duration = Duration::from_secs(4);
+pub(crate) const OPENING_MAX: Duration = Duration::from_secs(4);
 /// How opening fails if the server does not know the ledger.
 pub(crate) const LACKS_LEDGER: io::ErrorKind = io::ErrorKind::Unsupported;
 /// A probe's answer may take this much longer than a greeting did.
@@ -43,6 +43,11 @@ pub struct Endpoint {
 impl Endpoint {
     /// Connects, and checks the server's identity unless it is on loopback.
     pub async fn dial(&self, host: &Host) -> io::Result<host::Stream> {
+        self.dial_noting(host, || {}).await
+    }
+
+    /// The same, but calls `connected` once the server's kernel has taken the connection.
+    async fn dial_noting(&self, host: &Host, connected: impl FnOnce()) -> io::Result<host::Stream> {
         let Endpoint { address, identity } = self;
         let pinned = match stream::is_loopback(address) {
             true => None,
@@ -51,6 +56,7 @@ impl Endpoint {
             }
         };
         let mut socket = connect(host, address).await?;
+        connected();
         if let Some(identity) = pinned {
             socket = host
                 .tls
@@ -150,9 +156,23 @@ impl Connection {
         deployment: DeploymentId,
         ledger: LedgerId,
     ) -> io::Result<Self> {
+        Self::open_until(host, endpoint, leader, deployment, ledger, || {}, sleep(OPENING_MAX))
+            .await
+    }
+
+    /// The same, but calls `connected` once the server's kernel has taken it, and gives up at `deadline`.
+    pub(crate) async fn open_until(
+        host: &Host,
+        endpoint: &Endpoint,
+        leader: Option<Key>,
+        deployment: DeploymentId,
+        ledger: LedgerId,
+        connected: impl FnOnce(),
+        deadline: impl Future<Output = ()>,
+    ) -> io::Result<Self> {
         let hello = Request::Hello { version: stream::VERSION, deployment, ledger };
         let greeting = async {
-            let greeted = greet(host, endpoint, leader, hello).await?;
+            let greeted = greet(host, endpoint, leader, hello, connected).await?;
             greeted.map_err(|why| {
                 let is_lacking = matches!(why, Refusal::UnknownLedger { .. });
                 let kind = if is_lacking { LACKS_LEDGER } else { io::ErrorKind::Other };
@@ -160,10 +180,14 @@ impl Connection {
             })
         };
         let began = Instant::now();
-        let greeted = timeout(OPENING_MAX, greeting).await;
-        let (reader, writer, welcomed_at) = greeted.map_err(|_| {
-            io::Error::new(io::ErrorKind::TimedOut, format!("{} is silent", endpoint.address))
-        })??;
+        let (reader, writer, welcomed_at) = tokio::select! {
+            biased;
+            greeted = greeting => greeted?,
+            () = deadline => {
+                let why = format!("{} is silent", endpoint.address);
+                return Err(io::Error::new(io::ErrorKind::TimedOut, why));
+            }
+        };
         let (outgoing, shared) = Driver::spawn(reader, writer);
         let _close = shared.closed.clone().drop_guard();
         let next_id = AtomicU64::new(OWN_CALL + 1);
@@ -405,9 +429,10 @@ async fn greet(
     endpoint: &Endpoint,
     leader: Option<Key>,
     hello: Request,
+    connected: impl FnOnce(),
 ) -> io::Result<Result<(FrameReader, FrameWriter, Stamp), Refusal>> {
     let failed = |why: &dyn std::fmt::Display| endpoint.failed(why);
-    let socket = endpoint.dial(host).await?;
+    let socket = endpoint.dial_noting(host, connected).await?;
     let (mut reader, mut writer) = frame::split(socket, ANSWER_BYTES_MAX);
     if let Some(leader) = leader {
         writer.queue(&encode(&Call { id: OWN_CALL, request: Request::Forward { leader } }));

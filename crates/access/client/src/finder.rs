@@ -11,7 +11,7 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use host::Host;
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
 use wire::{DeploymentId, KEYS, LedgerId, ReplicaInfo, ReplicaStatus, Role, Span};
 
+use crate::connection::OPENING_MAX;
 use crate::directory::{Directory, KnownKeys, LIST_REPLICAS, replicas_in};
 use crate::roster::{Holder, Roster};
 use crate::{Connection, Endpoint};
@@ -40,6 +41,10 @@ const STATUS_TIME_SPARE: Duration = Duration::from_secs(1);
 const UNANSWERED_MAX: Duration = Duration::from_millis(500);
 /// A connection through a follower takes six round trips to open.
 const DETOUR_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long a connection may wait in the queue at a port. A full one takes this long at 200 a second.
+const QUEUED_MAX: Duration = Duration::from_secs(20);
+/// How often it looks whether the replica still answers surveys.
+const QUEUED_GAP: Duration = Duration::from_millis(100);
 /// How often a connection through a follower tries the direct route.
 pub(crate) const DIRECT_RETRY_GAP: Duration = Duration::from_secs(5);
 
@@ -383,17 +388,42 @@ impl Known {
         }
     }
 
+    /// Whether `replica` answers surveys, and not through a follower.
+    fn answers_directly(&self, replica: &Endpoint) -> bool {
+        let seat =
+            self.roster().borrow().holders.iter().position(|it| Endpoint::from(it) == *replica);
+        let surveyed_on = seat.and_then(|seat| self.connections.lock()[seat].clone());
+        surveyed_on.is_some_and(|it| !it.is_closed() && it.through().is_none())
+    }
+
     /// Starts on the second route once the first has had its time, and takes whichever opens first.
+    ///
+    /// A connection that has reached the port of a replica which answers is only waiting behind a crowd.
+    /// It keeps its place, since a detour or another try would join the same queue and lengthen it.
     async fn open(&self, replica: &Endpoint) -> io::Result<Connection> {
         if self.avoids(replica)
             && let Some(connection) = self.open_through_follower(replica).await
         {
             return Ok(connection);
         }
-        let (mut direct, mut wait) = (pin!(self.dialer.open(replica)), UNANSWERED_MAX);
+        let connected_at = &OnceLock::<Instant>::new();
+        let wait_for_turn = |least| async move {
+            sleep(least).await;
+            while connected_at.get().is_some_and(|it| it.elapsed() < QUEUED_MAX)
+                && self.answers_directly(replica)
+            {
+                sleep(QUEUED_GAP).await;
+            }
+        };
+        let Dialer { host, deployment, ledger } = &self.dialer;
+        let (connected, deadline) =
+            (|| _ = connected_at.set(Instant::now()), wait_for_turn(OPENING_MAX));
+        let direct =
+            Connection::open_until(host, replica, None, *deployment, *ledger, connected, deadline);
+        let (mut direct, mut wait) = (pin!(direct), UNANSWERED_MAX);
         loop {
             let detour = async {
-                sleep(wait).await;
+                wait_for_turn(wait).await;
                 self.open_through_follower(replica).await
             };
             tokio::select! {

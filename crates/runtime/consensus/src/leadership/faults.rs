@@ -21,6 +21,8 @@ const ANSWER_SLACK: f64 = 15_000.0;
 const PROMPT_MICROS: u32 = 10_000;
 /// A thread that is idle for less of the time than this makes blocks late by itself.
 const IDLE_MIN: f64 = 0.1;
+/// A port that takes this many connections a second has a crowd, and is not blocked.
+const CROWD_RATE: f64 = 100.0;
 
 /// Why a leader steps down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -232,8 +234,16 @@ impl Round {
     /// Whether followers that it reaches cannot connect to its port for peers, or to that for clients.
     fn is_unreachable(&self) -> bool {
         let is_unheard = self.now.diallers < MAJORITY - 1;
-        self.count(|_, it| is_unheard || it.vitals.is_some_and(|it| it.misses_leader))
-            >= MAJORITY - 1
+        let is_blocked = |it: Vitals| it.misses_leader && !self.is_crowded();
+        self.count(|_, it| is_unheard || it.vitals.is_some_and(is_blocked)) >= MAJORITY - 1
+    }
+
+    /// A crowd can fill the queue at the port for clients, and would follow a successor.
+    fn is_crowded(&self) -> bool {
+        let crowd = CROWD_RATE * (self.now.at - self.before.at).as_secs_f64();
+        (self.before.own.vitals.zip(self.now.own.vitals)).is_some_and(|(before, now)| {
+            now.accepted.saturating_sub(before.accepted) as f64 > crowd
+        })
     }
 
     fn gives_no_floor(&self) -> bool {

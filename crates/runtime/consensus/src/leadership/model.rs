@@ -68,6 +68,8 @@ struct Group {
     origin: Instant,
     now: u64,
     delay: u64,
+    /// How many clients connect each second.
+    arrivals: u64,
     /// The time from one entry to the next.
     entry_gap: u64,
     /// The percentage of its thread that leading takes, and the queue that whoever leads then has.
@@ -97,6 +99,7 @@ impl Group {
             now,
             delay,
             entry_gap,
+            arrivals: 0,
             load,
             entry_micros,
             is_cut,
@@ -288,6 +291,7 @@ impl Group {
             backlog_percent: if ailment == Some(Ailment::RecordsHang) { 100 } else { 1 },
             misses_leader: self.replicas[leader].ailment == Some(Ailment::ClientPort)
                 && ailment.is_none(),
+            accepted: self.now * self.arrivals / 1_000,
             execution_micros: Some(self.replicas[seat].execution_micros),
         }
     }
@@ -355,6 +359,20 @@ fn a_leader_whose_thread_is_full_of_the_work_of_leading_stays_until_it_is_thrott
         assert!(group.leader().is_some_and(|it| it != busy), "seed {seed}");
         group.pass(20_000);
         assert_eq!(group.step_downs, [Fault::Speed], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_whose_port_a_crowd_fills_stays_and_one_that_only_a_few_reach_does_not() {
+    for seed in 0..20 {
+        let mut group = Group::new(seed);
+        let leader = group.leader().unwrap();
+        (group.arrivals, group.replicas[leader].ailment) = (200, Some(Ailment::ClientPort));
+        group.pass(20_000);
+        assert_eq!((group.leader(), &group.step_downs), (Some(leader), &vec![]), "seed {seed}");
+        group.arrivals = 50;
+        group.pass(3_000);
+        assert_eq!(group.step_downs, [Fault::Access], "seed {seed}");
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Vitals {
     /// port for them either.
     #[borsh(serialize_with = "write_twice", deserialize_with = "read_second")]
     pub misses_leader: bool,
+    /// How many connections its port for clients has taken. Only a leader's own is read.
+    #[borsh(skip)]
+    pub accepted: u64,
     /// The time that it has spent on executing blocks, by the clock. 0.4.0 reports more, since it
     /// multiplies each block's time by its threads.
     #[borsh(skip)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub struct Listening {
     /// Connections are plain without one.
     pub identity: Option<Identity>,
     pub connections_max: usize,
+    /// How many the port has taken, those that were refused included.
+    pub accepted: Arc<AtomicU64>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -42,7 +45,7 @@ impl Listening {
     pub fn new(host: &Host, config: &Config, address: &str, metrics: Arc<Metrics>) -> Self {
         let identity = (!is_loopback(address)).then(|| config.tls_identity());
         let connections_max = config.options.connections_max;
-        Self { host: host.clone(), identity, connections_max, metrics }
+        Self { host: host.clone(), identity, connections_max, accepted: Arc::default(), metrics }
     }
 }
 
@@ -119,6 +122,7 @@ pub async fn listen<F: Future<Output = ()> + Send + 'static>(
             }
             accepted = listener.accept(), if sessions.len() < open.len() + CLOSING_MAX => match accepted {
                 Ok((stream, from)) => {
+                    listening.accepted.fetch_add(1, Relaxed);
                     let now = listening.host.clock.boot_micros();
                     if open.len() >= listening.connections_max && !evict(&mut open, source_of(&from), now) {
                         listening.metrics.connections_refused.inc();

@@ -4,6 +4,7 @@ mod activation;
 mod attestations;
 mod clock;
 mod commands;
+mod crowds;
 mod cutting;
 mod disks;
 mod exhaustion;
