@@ -58,3 +58,42 @@ So a link counts only from its second rescue, and a trial lasts 4 s again. In th
 With that (`68657bcd`), 15 relays and then 135 more left all 150 links fresh, in one term, with about 2,060 connections. The drill loaded its 186,000 accounts with a clean audit,
 but a sender's tunnel was full and its connection to the conductor timed out, so nothing was measured. **Killing the venue's leader then cost five elections in 35 s,** with no load.
 Each successor held 2,700 to 5,000 connections, and gave way for being out of reach.
+
+## A crowd at a new leader
+
+`replica/tests/replica/crowds.rs` runs the real replicas and clients on the simulated network, with ports as Linux has them: a queue of 4,096 that keeps the connections of callers who have left, and drops attempts when it is full.
+Each port takes a fixed number of connections a second. 150 clients stand for relays, with 14 lanes each, or 23 for the links that they take up after an election. The rate on the machines, with paced accepts, was never measured.
+
+It showed two faults.
+
+1. **Clients lengthened the queue that they waited in.** After 0.5 s a connection tried a follower, which dialled the same port. After 4 s it started again at the back. Once the queue took over 4 s, the leader served only callers who had left.
+   The detours also kept all four followers' ports as busy as the leader's.
+2. **A full queue looked like a blocked port.** The followers' own attempts were dropped, so the leader gave way. Any caller could move the leadership like that.
+
+Now a connection that has reached the port waits for up to 20 s, with no detour, while that replica answers the client's surveys directly. And a leader that takes over 100 connections a second does not count as blocked.
+
+| Lanes; connections a second | Handshakes alone, s | Before | With both changes |
+| --- | --- | --- | --- |
+| 2,100; 2,300 | 0.9 | 1 s | 1 s |
+| 2,100; 500 | 4.2 | 5 s | 5 s |
+| 3,450; 500 | 6.9 | 13 s | 7 s |
+| 2,100; 250 | 8.4 | 992 lanes after 35 s | 9 s |
+| 3,450; 250 | 13.8 | 987 lanes after 35 s | 14 s |
+
+These are the times from the kill until every lane is connected, in single runs. In the last row, waiting alone also gave 14 s, and the leader's rule alone 993 lanes.
+Callers that keep the queue full cost an election in 15 s without the leader's rule, and none with it. Relays of 0.4.0 still dial again, and that rule covers them.
+
+**The five elections themselves were not reproduced.** In the table's runs the queue collapsed with one election. A first model, whose queue could overshoot to 5,600, had a second, and then no lane connected at all.
+The model has no processor time, so open connections are never answered late. If they wait over a second, a client drops its survey's connection and dials as before. The machines have not been run again.
+
+| Not chosen | Why, by reasoning |
+| --- | --- |
+| A few openings at a time for each client | It bounds the queue too, but a distant relay would need several rounds after every election |
+| Waiting whenever surveys are answered, even before the port has taken the connection | A firewall that passes only established connections would delay a detour from 0.5 s to 20 s |
+| A longer limit for every opening | A client would stay that long with a path that was cut |
+| Fewer places for forwarding | The followers would still make each handshake before they refused it |
+
+With 4,500 lanes, which is more than a leader takes, refused ones dialled again at once and kept its port busy, with no election. That was run only before the changes, which do not touch it.
+
+`honest-relays-crowd-out-the-venues-leader`, with 24 relays of 10 links, passed before the changes (a release build, 123 of 123 orders within 2 s) and after (a debug build, 110 of 110). No link was stale.
+Each ran once, on four threads of a machine whose load average was about 300.
