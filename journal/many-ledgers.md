@@ -81,7 +81,7 @@ Now a connection that has reached the port waits for up to 20 s, with no detour,
 | 3,450; 250 | 13.8 | 987 lanes after 35 s | 14 s |
 
 These are the times from the kill until every lane is connected, in single runs. In the last row, waiting alone also gave 14 s, and the leader's rule alone 993 lanes.
-Callers that keep the queue full cost an election in 15 s without the leader's rule, and none with it. Relays of 0.4.0 still dial again, and that rule covers them.
+Callers that keep the queue full cost an election in 15 s without the leader's rule, and none with it. Relays of 0.4.0 still dial again, so they can jam the queue, but cost no election.
 
 **The five elections themselves were not reproduced.** In the table's runs the queue collapsed with one election. A first model, whose queue could overshoot to 5,600, had a second, and then no lane connected at all.
 The model has no processor time, so open connections are never answered late. If they wait over a second, a client drops its survey's connection and dials as before. The machines have not been run again.
