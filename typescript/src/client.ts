@@ -5,9 +5,10 @@ import { Refused } from "./errors.js";
 import { Feed, type FeedListener } from "./feeds.js";
 import { fetchFile } from "./fingerprints.js";
 import { Gateways, body } from "./gateways.js";
-import { type SecretKey, publicKey } from "./keys.js";
+import { publicKey } from "./keys.js";
 import { type Read, Reads, VENUE } from "./reads.js";
 import type * as api from "./schema.js";
+import type { Signer } from "./signers.js";
 import { Sockets } from "./sockets.js";
 import { isParent, onBehalfOf } from "./sub-accounts.js";
 import { milliseconds } from "./time.js";
@@ -16,7 +17,7 @@ import { Whereabouts } from "./whereabouts.js";
 
 export interface Options extends CommandOptions {
   /** Signs commands. A reader needs none. */
-  key?: SecretKey;
+  key?: Signer;
   /** The key or address that an agent's or a keeper's `key` acts for, or a `subAccountKey`. */
   account?: string;
   /**

@@ -5,12 +5,12 @@ import { Clocks, namingTerm } from "./clocks.js";
 import { type Directory, invalid } from "./directory.js";
 import { Refused } from "./errors.js";
 import type { Gateways } from "./gateways.js";
-import type { SecretKey } from "./keys.js";
 import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
 import type { Reads } from "./reads.js";
 import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
 import { Session, newRequest } from "./session.js";
+import { OutsideSigner, type Signer } from "./signers.js";
 import type { Sockets } from "./sockets.js";
 import { milliseconds, now } from "./time.js";
 
@@ -44,7 +44,7 @@ export class Commands {
     private readonly sockets: Sockets,
     private readonly directory: Directory,
     private readonly reads: Reads,
-    private readonly key: SecretKey | undefined,
+    private readonly key: Signer | undefined,
     { deadline = "10s", orderDeadline = "3s", clockSkewMax = "5s", beforeSending }: CommandOptions,
   ) {
     this.#beforeSending = beforeSending;
@@ -67,14 +67,20 @@ export class Commands {
     const action = copyOf(given);
     await this.directory.check(ledger, action);
     const { stamp: deadline, term } = await this.#clocks.stampAt(ledger, expires);
-    return this.key.sign({
+    const command = {
       deployment: this.reads.deployment.id,
       ledger,
       signer: this.key.publicKey,
       request: namingTerm(newRequest(count), term),
       deadline,
       action,
-    });
+    };
+    if (!(this.key instanceof OutsideSigner)) return this.key.sign(command);
+    if (expires <= now()) {
+      const message = "it was not sent, since its deadline passed before it could be signed";
+      throw new Refused({ code: "deadline_passed", message, retryable: true });
+    }
+    return this.key.sign(command, expires - now());
   }
 
   execute(ledger: LedgerId, action: Action): Promise<Done> {
@@ -118,7 +124,9 @@ export class Commands {
     try {
       const [signed, { key }] = [await signing, this];
       const bar = async () => {
-        if (count && key) await this.#session.bar(signed.command, count, key);
+        // An outside signer is never asked for a barrier, since its user did not call for one.
+        if (count && key && !(key instanceof OutsideSigner))
+          await this.#session.bar(signed.command, count, key);
       };
       return await this.#outcomes.decide(signed, report, expires, bar);
     } catch (error) {

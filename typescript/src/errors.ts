@@ -26,6 +26,15 @@ export class Unreachable extends TidewaterError {
   override readonly name = "Unreachable";
 }
 
+/** An outside signer threw an error, took too long or gave a wrong signature. */
+export class SignerFailed extends TidewaterError {
+  override readonly name = "SignerFailed";
+
+  constructor(cause: string, options?: ErrorOptions) {
+    super(`the signer failed, so nothing was sent: ${cause}`, options);
+  }
+}
+
 /** A gateway contradicts a signature, the deployment file or this machine's clock. */
 export class FalseAnswer extends TidewaterError {
   override readonly name = "FalseAnswer";

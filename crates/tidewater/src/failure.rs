@@ -90,9 +90,11 @@ impl From<client::Error> for Failure {
     fn from(error: client::Error) -> Self {
         use client::Error::*;
         match error {
-            Refused(_) | Unreachable { .. } | ClockAhead { .. } | Unproven { .. } => {
-                Self::new(error.code(), error)
-            }
+            Refused(_)
+            | Unreachable { .. }
+            | ClockAhead { .. }
+            | Unproven { .. }
+            | Signer { .. } => Self::new(error.code(), error),
             Unknown { .. } | Protocol { .. } => Self::unknown(error.code(), error),
         }
     }

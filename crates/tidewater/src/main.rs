@@ -11,6 +11,7 @@ mod printer;
 mod rehearsal;
 mod seen_keys;
 mod service;
+mod signer_program;
 mod target;
 
 use std::process::ExitCode;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use client::{Client, Endpoint, Options};
+use client::{Client, Endpoint, Options, Signer};
 use cluster::Site;
 use host::Host;
 use wire::{Deployment, LedgerId, Span};
@@ -15,6 +15,8 @@ use crate::failure::{DEPLOYMENT, Failure, Outcome};
 /// A person is waiting, so commands give up sooner than the library does.
 pub const DEADLINE: Span = Span::seconds(10);
 pub const PATIENCE: Duration = Duration::from_secs(12);
+/// An outside signer may need a person's approval, so it gets nearly all that a ledger allows.
+const OUTSIDE_DEADLINE: Span = Span::seconds(50);
 
 #[derive(clap::Args)]
 pub struct DeploymentFile {
@@ -70,11 +72,11 @@ impl DeploymentFile {
 
     /// A client that talks to the replicas themselves.
     pub fn connect(&self) -> Outcome<Client> {
-        self.connect_with(Options::default())
+        self.connect_with(DEADLINE, Options::default())
     }
 
-    fn connect_with(&self, options: Options) -> Outcome<Client> {
-        let options = Options { deadline: DEADLINE, patience: PATIENCE, ..options };
+    fn connect_with(&self, deadline: Span, options: Options) -> Outcome<Client> {
+        let options = Options { deadline, patience: PATIENCE, ..options };
         Ok(Client::with_options(Host::real(), self.read()?, options))
     }
 }
@@ -85,12 +87,25 @@ impl Target {
     }
 
     pub fn connect_with(&self, options: Options) -> Outcome<Client> {
-        self.deployment.connect_with(Options {
-            gateway: self.gateway.clone(),
-            clock_skew_max: self.clock_skew_max,
-            trusts_gateway: self.trusts_gateway || options.trusts_gateway,
-            ..options
-        })
+        self.connect_until(DEADLINE, options)
+    }
+
+    /// A client whose deadlines leave `signer` time to answer.
+    pub fn connect_for(&self, signer: &dyn Signer) -> Outcome<Client> {
+        let deadline = if signer.secret().is_some() { DEADLINE } else { OUTSIDE_DEADLINE };
+        self.connect_until(deadline, Options::default())
+    }
+
+    fn connect_until(&self, deadline: Span, options: Options) -> Outcome<Client> {
+        self.deployment.connect_with(
+            deadline,
+            Options {
+                gateway: self.gateway.clone(),
+                clock_skew_max: self.clock_skew_max,
+                trusts_gateway: self.trusts_gateway || options.trusts_gateway,
+                ..options
+            },
+        )
     }
 }
 

@@ -11,11 +11,13 @@ from .errors import (
     OutcomeUnknown,
     PriceSkipped,
     Refused,
+    SignerFailed,
     TidewaterError,
     Unreachable,
 )
 from .feeds import Snapshot, Update
 from .keys import SecretKey
+from .signers import OutsideSigner
 from .sub_accounts import sub_account_key
 
 __all__ = [
@@ -26,9 +28,11 @@ __all__ = [
     "HistoryIncomplete",
     "LockReturned",
     "OutcomeUnknown",
+    "OutsideSigner",
     "PriceSkipped",
     "Refused",
     "SecretKey",
+    "SignerFailed",
     "Snapshot",
     "TidewaterError",
     "Unreachable",

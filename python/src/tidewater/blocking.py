@@ -15,8 +15,8 @@ from .calls import VENUE, Call
 from .client import AsyncClient
 from .errors import Closed
 from .feeds import Snapshot, Update
-from .keys import SecretKey
 from .models import Market
+from .signers import Signer
 from .worker import Worker
 
 Arguments = ParamSpec("Arguments")
@@ -61,7 +61,7 @@ class Client:
     """`AsyncClient` with every method blocking. Use it in a `with` block, or call `close`."""
 
     def __init__(
-        self, gateways: str | Sequence[str], key: SecretKey | None = None, **options: Any
+        self, gateways: str | Sequence[str], key: Signer | None = None, **options: Any
     ) -> None:
         self._client = AsyncClient(gateways, key, **options)
         self._workers: dict[int, Worker] = {}

@@ -21,11 +21,12 @@ from .errors import LockReturned, Refused, TidewaterError, Unreachable, reading_
 from .files import whole_file
 from .gate import Attested, Backlog, Gate, Redeemed, Slot
 from .history import PAGE_SIZE, OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
-from .keys import SecretKey, public_key, usable_key
+from .keys import public_key, usable_key
 from .orders import reference
 from .proofs.reads import ProvenReads
 from .reads import ALL, Reads
 from .results import results_in
+from .signers import Signer
 from .sockets import Sockets
 from .transport import Incomplete, Transport, json_reader, pauses
 from .trust import Trust
@@ -82,7 +83,7 @@ class AsyncClient:
     def __init__(
         self,
         gateways: str | Sequence[str],
-        key: SecretKey | None = None,
+        key: Signer | None = None,
         *,
         account: str | None = None,
         deployment: str | os.PathLike[str] | None = None,

@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections import defaultdict
 from contextlib import suppress
+from copy import deepcopy
 from functools import partial
 
 from .actions import only_cancels, opens_risk
@@ -16,14 +17,14 @@ from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
 from .encoding import EncodedCommand
-from .errors import OutcomeUnknown, Refused, Unreachable
-from .keys import SecretKey
+from .errors import OutcomeUnknown, Refused, Unreachable, unsent
 from .loops import PerLoop
 from .outbox import NotResent, Outbox
 from .outcomes import Outcomes, may_run
 from .reads import Reads
 from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import Answer
+from .signers import OutsideSigner, Signer
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, Transport
@@ -47,7 +48,7 @@ class Commands:
         clocks: Clocks,
         trust: Trust,
         reads: Reads,
-        key: SecretKey | None,
+        key: Signer | None,
         account: str | None,
         deadline: int,
         order_deadline: int,
@@ -92,7 +93,12 @@ class Commands:
         }
         if is_plain_report:
             command = await self.reports.timed(command, called)
-        return self._key.sign(EncodedCommand(command))
+        if not isinstance(self._key, OutsideSigner):
+            return self._key.sign(EncodedCommand(command))
+        if (left := called + self._life_of(action) / 1e6 - uptime()) <= 0:
+            raise unsent("deadline_passed", "its deadline passed before it could be signed")
+        # The caller may change its own action while the signer works.
+        return await self._key.sign(EncodedCommand(deepcopy(command)), left)
 
     async def execute(self, ledger: int, action: Json, call: Call | None) -> Json:
         with self.order.place(ledger, call) as call:
@@ -170,7 +176,8 @@ class Commands:
                 raise _shed() from None
             turned_away = _shed() if was_shed else None
         # A gateway still has the bytes, so only the ledger can say that they will never run.
-        key = self._key
+        # An outside signer is never asked for a barrier, since its user did not call for one.
+        key = None if isinstance(self._key, OutsideSigner) else self._key
         bar = partial(barriers.bar, command, number, key) if key and number is not None else None
         answer = await self._outcomes.watch(command, was_shed, bar, expires or 0.0, gives_up)
         if answer is None:

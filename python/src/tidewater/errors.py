@@ -37,6 +37,14 @@ def unsent(code: str, reason: str) -> Refused:
     return Refused({"code": code, "message": f"it was not sent, since {reason}"}, retryable=True)
 
 
+class SignerFailed(Refused):
+    """An outside signer raised an error, took too long or gave a wrong signature."""
+
+    def __init__(self, cause: str) -> None:
+        message = f"the signer failed, so nothing was sent: {cause}"
+        super().__init__({"code": "signer_failed", "message": message})
+
+
 class Unreachable(TidewaterError):
     """No gateway gave an answer in time."""
 

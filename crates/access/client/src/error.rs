@@ -27,9 +27,16 @@ pub enum Error {
     /// What was read came with no signature or proof, or with a bad or old one. Nothing changed.
     #[error("the answer from {ledger} is not proven: {cause}")]
     Unproven { ledger: String, cause: String },
+    /// An outside signer failed, took too long or gave a wrong signature.
+    #[error("the signer failed, so nothing was sent: {cause}")]
+    Signer { cause: String },
 }
 
 impl Error {
+    pub fn signer(cause: impl ToString) -> Self {
+        Self::Signer { cause: cause.to_string() }
+    }
+
     /// What to tell someone on whose behalf the call was made.
     pub fn into_refusal(self) -> Refusal {
         match self {
@@ -47,6 +54,7 @@ impl Error {
             Error::Unknown { .. } => "outcome_unknown",
             Error::Protocol { .. } => "protocol",
             Error::Unproven { .. } => "unproven",
+            Error::Signer { .. } => "signer_failed",
         }
     }
 }

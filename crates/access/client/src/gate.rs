@@ -3,7 +3,7 @@
 use wire::*;
 
 use crate::trader::UNEXPECTED;
-use crate::{Ledger, Result, Trader};
+use crate::{Ledger, Result, Signer, Trader};
 
 impl Trader {
     /// Burns free units, for the outside to pay to `to`. Returns the redemption's id, and the fee that
@@ -31,7 +31,7 @@ impl Trader {
 impl Ledger {
     /// Sends a signer's report, and says whether that made it take effect. It is always safe to send
     /// again, since one that the cursor has passed is refused as `cursor_moved`.
-    pub async fn attest(&self, signer: &SecretKey, report: GateReport) -> Result<bool> {
+    pub async fn attest(&self, signer: &dyn Signer, report: GateReport) -> Result<bool> {
         match self.execute(signer, Action::Attest { report: Box::new(report) }).await? {
             Done::Attested { applied, .. } => Ok(applied),
             _ => Err(UNEXPECTED),
@@ -41,7 +41,7 @@ impl Ledger {
     /// Stores a signer's `signature` for the outside, if the slot still has that purpose.
     pub async fn endorse(
         &self,
-        signer: &SecretKey,
+        signer: &dyn Signer,
         slot: &GateSlot,
         signature: &str,
     ) -> Result<()> {

@@ -54,6 +54,7 @@ mod replicas;
 mod resumable;
 mod roster;
 mod servers;
+mod signer;
 mod stages;
 mod sub_accounts;
 mod survey;
@@ -68,7 +69,7 @@ use std::time::Duration;
 
 use host::Host;
 use parking_lot::Mutex;
-use wire::{Deployment, Key, LedgerId, Refusal, SecretKey, Span};
+use wire::{Deployment, Key, LedgerId, Refusal, Span};
 
 pub use account::{AccountChange, AccountFollower};
 pub use backoff::Backoff;
@@ -87,6 +88,7 @@ pub use proofs::Proofs;
 pub use proven::Proven;
 pub use queries::At;
 pub use records::{Records, Summaries, Summary};
+pub use signer::{Signer, Signing, sign_command, signature_on};
 pub use stages::{LedgerStage, ListedLedger, list_ledgers, unreturned};
 pub use survey::{
     LedgerSurvey, LinkState, LinkSurvey, Reading, ReplicaSurvey, Survey, is_stuck, survey,
@@ -211,9 +213,9 @@ impl Client {
         &self.ledgers
     }
 
-    /// Acts for the account that `key` names.
-    pub fn trader(&self, key: SecretKey) -> Trader {
-        Trader::new(self.clone(), key)
+    /// Acts for the account that `key` names, which is a [`wire::SecretKey`] or an outside [`Signer`].
+    pub fn trader(&self, key: impl Signer + 'static) -> Trader {
+        Trader::new(self.clone(), Arc::new(key))
     }
 
     /// Follows any account at the venue as it changes.

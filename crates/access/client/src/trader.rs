@@ -1,15 +1,17 @@
 //! What one key can do, with each action sent to the ledger that it belongs on.
 
+use std::sync::Arc;
+
 use wire::*;
 
 use crate::clock::Called;
-use crate::{AccountFollower, Client, Error, Result};
+use crate::{AccountFollower, Client, Error, Result, Signer};
 
 /// A key and a client. Each method returns once its command has committed.
 #[derive(Clone)]
 pub struct Trader {
     client: Client,
-    key: SecretKey,
+    key: Arc<dyn Signer>,
     /// The account that this key acts for, as an agent or a keeper.
     principal: Option<Key>,
     /// When its commands' deadlines began, if that was before each call.
@@ -35,7 +37,7 @@ pub struct Released {
 }
 
 impl Trader {
-    pub(crate) fn new(client: Client, key: SecretKey) -> Self {
+    pub(crate) fn new(client: Client, key: Arc<dyn Signer>) -> Self {
         Self { client, key, principal: None, called: None }
     }
 
@@ -92,7 +94,7 @@ impl Trader {
             } => self.client.ledger(lien.ledger)?,
             _ => self.client.venue(),
         };
-        ledger.execute_as_of(called, &self.key, self.addressed(action)).await
+        ledger.execute_as_of(called, &*self.key, self.addressed(action)).await
     }
 
     /// The sub-account that this key acts for as its parent.
@@ -172,7 +174,7 @@ impl Trader {
     ) -> Result<()> {
         self.require_owner()?;
         let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
-        self.client.ledger(lien.ledger)?.execute(&self.key, self.addressed(action)).await.map(drop)
+        self.client.ledger(lien.ledger)?.execute(&*self.key, self.addressed(action)).await.map(drop)
     }
 
     /// Pays what the account owes, or at most `value` of it, from `lien`. Returns the seizure, and
@@ -193,7 +195,7 @@ impl Trader {
     pub async fn revoke_keeper(&self, home: LedgerId, asset: AssetId) -> Result<()> {
         self.require_owner()?;
         let action = self.addressed(Action::ApproveKeeper { asset, terms: None });
-        self.client.ledger(home)?.execute(&self.key, action).await.map(drop)
+        self.client.ledger(home)?.execute(&*self.key, action).await.map(drop)
     }
 
     /// Gives free funds to the venue's insurance fund.

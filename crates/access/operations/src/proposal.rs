@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use client::Ledger;
+use client::{Ledger, Signer};
 use wire::*;
 
 use crate::{Error, Result, files};
@@ -23,7 +23,7 @@ impl Proposal {
         ledger: &Ledger,
         operation: Operation,
         life: Span,
-        key: &SecretKey,
+        key: &dyn Signer,
     ) -> Result<Self> {
         let limit = OPERATOR_DEADLINE_MAX;
         Refusal::unless(life <= limit, format_args!("a proposal can last at most {limit}"))?;
@@ -34,7 +34,7 @@ impl Proposal {
         let (now, action) = (overview.at.stamp, ledger.propose(operation).await?);
         let command =
             Command { deadline: now.after(life), ..ledger.command(key.public(), action, now) };
-        Ok(Self(command.sign(key)))
+        Ok(Self(client::sign_command(command, key).await?))
     }
 
     /// Refuses a file that has been edited, and anything but an operator command for `deployment`,
@@ -68,9 +68,9 @@ impl Proposal {
     }
 
     /// Adds `key`'s signature, unless it is there.
-    pub fn sign(&mut self, key: &SecretKey) -> Result<()> {
+    pub async fn sign(&mut self, key: &dyn Signer) -> Result<()> {
         ledger::Gate::check_basis(&self.0.command)?;
-        let signature = key.sign(&self.0.command.signing_bytes());
+        let signature = client::signature_on(&self.0.command, key).await?;
         self.add(Cosignature { key: key.public(), signature })
     }
 

@@ -13,14 +13,15 @@ use crate::backoff::Backoff;
 use crate::clock::Called;
 use crate::outbox::Place;
 use crate::unsent::OtherCopies;
-use crate::{Error, Result};
+use crate::{Error, Result, Signer};
 
 /// Who has a command's signed bytes.
 #[derive(Clone, Copy)]
 enum Holder<'a> {
     /// The caller, who may send them again.
     Caller,
-    /// Only the call that sends them. It has their key, if it has counted them in its session.
+    /// Only the call that sends them. It has their secret, if it has counted them in its session. An
+    /// outside signer is never asked for a barrier, since its user did not call for one.
     ThisCall(Option<&'a SecretKey>),
     /// Someone else, who is told of no resend and so counts on the order of their commands.
     Stranger,
@@ -97,7 +98,7 @@ impl Ledger {
     /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
     /// command was out of time and never ran, signs it once more. It never does so on a gateway's
     /// word, since both commands could then run. A report whose echo was outdated is signed again too.
-    pub async fn execute(&self, key: &SecretKey, action: Action) -> Result<Done> {
+    pub async fn execute(&self, key: &dyn Signer, action: Action) -> Result<Done> {
         self.execute_as_of(Called::now(self.host()), key, action).await
     }
 
@@ -105,7 +106,7 @@ impl Ledger {
     pub(crate) async fn execute_as_of(
         &self,
         called: Called,
-        key: &SecretKey,
+        key: &dyn Signer,
         action: Action,
     ) -> Result<Done> {
         let run = async |action, call| {
@@ -130,7 +131,7 @@ impl Ledger {
     /// receipt comes with what `note` made of the command, just before it was sent.
     pub async fn call<T>(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         action: Action,
         note: impl FnOnce(&Command) -> T,
     ) -> Result<(Receipt, T)> {
@@ -141,18 +142,32 @@ impl Ledger {
         &self,
         called: Called,
         call: Option<u64>,
-        key: &SecretKey,
+        key: &dyn Signer,
         action: Action,
         note: impl FnOnce(&Command) -> T,
     ) -> Result<(Receipt, T)> {
-        let signed = Box::new(self.sign_as_of(called, call, key, action).await?);
+        let command = self.draft_as_of(called, call, key.public(), action).await?;
+        let holder = Holder::ThisCall(call.and(key.secret()));
+        let send = |signed: Signed| self.send_new(signed.into(), holder, note);
+        match key.secret() {
+            Some(secret) => send(command.sign(secret)).await,
+            None => Box::pin(self.sign_and_send(called, command, key, send)).await,
+        }
+    }
+
+    async fn send_new<T>(
+        &self,
+        signed: Box<Signed>,
+        holder: Holder<'_>,
+        note: impl FnOnce(&Command) -> T,
+    ) -> Result<(Receipt, T)> {
         if self.uses_gateway() && !self.has_time(&signed.command) {
             self.0.unsent.forget(&signed.command);
             self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
             return Err(Refusal::DeadlinePassed.into());
         }
         let noted = note(&signed.command);
-        Ok((self.settle(signed, Holder::ThisCall(call.and(Some(key)))).await?, noted))
+        Ok((self.settle(signed, holder).await?, noted))
     }
 
     /// Passes on someone else's command, in order with their others. Whenever it may have run, any

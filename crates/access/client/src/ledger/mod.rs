@@ -10,6 +10,7 @@ mod reports;
 mod sessions;
 mod signed;
 mod signers;
+mod signing;
 mod time;
 
 use std::sync::Arc;
@@ -34,7 +35,7 @@ use crate::outbox::Outbox;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
 use crate::unsent::Unsent;
-use crate::{Connection, Endpoint, Error, Options, Result};
+use crate::{Connection, Endpoint, Error, Options, Result, Signer};
 
 /// A report that has waited longer would replace a newer one, and version 3 would take it for new.
 const REPORT_LIFE_MAX: Span = Span::seconds(2);
@@ -65,6 +66,7 @@ struct Inner {
     inquiries: tokio::sync::Semaphore,
     lists: lists::Batches,
     sessions: sessions::Sessions,
+    signing: signing::Queues,
     unsent: Arc<Unsent>,
 }
 
@@ -97,6 +99,7 @@ impl Ledger {
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
             lists: Default::default(),
             sessions: Default::default(),
+            signing: Default::default(),
             unsent: Arc::default(),
         }))
     }
@@ -129,6 +132,7 @@ impl Ledger {
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
             lists: Default::default(),
             sessions: Default::default(),
+            signing: Default::default(),
             unsent: self.0.unsent.clone(),
         }))
     }
@@ -226,23 +230,25 @@ impl Ledger {
 
     /// Signs `action` as a new command. Its deadline counts from this call, even if the ledger's
     /// clock cannot be read until an outage is over. A report is signed in the form that the venue takes.
-    pub async fn sign(&self, key: &SecretKey, action: Action) -> Result<Signed> {
-        self.sign_as_of(Called::now(self.host()), None, key, action).await
+    pub async fn sign(&self, key: &dyn Signer, action: Action) -> Result<Signed> {
+        let called = Called::now(self.host());
+        let command = self.draft_as_of(called, None, key.public(), action).await?;
+        self.sign_in_time(called, command, key).await
     }
 
-    async fn sign_as_of(
+    async fn draft_as_of(
         &self,
         called: Called,
         call: Option<u64>,
-        key: &SecretKey,
+        signer: Key,
         action: Action,
-    ) -> Result<Signed> {
+    ) -> Result<Command> {
         if let Action::Report { .. } = action {
-            return Ok(Box::pin(self.report_as_of(called, key.public(), action)).await?.sign(key));
+            return Box::pin(self.report_as_of(called, signer, action)).await;
         }
         self.check_numbers(&action).await?;
-        let command = self.draft(call, key.public(), action, self.stamp_at(called).await?);
-        Ok(self.note_unsent(command).sign(key))
+        let command = self.draft(call, signer, action, self.stamp_at(called).await?);
+        Ok(self.note_unsent(command))
     }
 
     async fn stamp_at(&self, called: Called) -> Result<Stamp> {

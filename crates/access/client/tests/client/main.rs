@@ -5,4 +5,5 @@ mod failover;
 mod late_copies;
 mod ledgers;
 mod scripted;
+mod signers;
 mod streams;

@@ -76,9 +76,10 @@ impl User {
                         logbook.did_not_run(command.request)
                     }
                     Error::Unknown { .. } => {}
-                    Error::Protocol { .. } | Error::ClockAhead { .. } | Error::Unproven { .. } => {
-                        logbook.fail(error)
-                    }
+                    Error::Protocol { .. }
+                    | Error::ClockAhead { .. }
+                    | Error::Unproven { .. }
+                    | Error::Signer { .. } => logbook.fail(error),
                 }
                 return None;
             }

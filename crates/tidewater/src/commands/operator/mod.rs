@@ -67,7 +67,7 @@ impl Operator {
             Task::Propose(task) => task.run(output).await,
             Task::Show(task) => task.run(output),
             Task::Review(task) => task.run(output).await,
-            Task::Sign(task) => task.run(output),
+            Task::Sign(task) => task.run(output).await,
             Task::Submit(task) => task.run(output).await,
             Task::NewLinkKey(task) => task.run(output),
             Task::MayStop(task) => task.run(output).await,

@@ -1,7 +1,9 @@
 //! An operator command's way from its first signature to its ledger.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use client::Signer;
 use cluster::keys;
 use operations::proposal::Proposal;
 use operations::{files, reopening};
@@ -13,7 +15,29 @@ use super::changes::Change;
 use super::review::Review;
 use crate::failure::Outcome;
 use crate::output::Output;
+use crate::signer_program::SignerProgram;
 use crate::target::{DeploymentFile, Target};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct OperatorKey {
+    /// Your operator key
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// A program that signs in place of a key file, such as one for an HSM (docs/signers.md)
+    #[arg(long, value_name = "PROGRAM")]
+    signer: Option<PathBuf>,
+}
+
+impl OperatorKey {
+    fn read(&self) -> Outcome<Arc<dyn Signer>> {
+        Ok(match (&self.key, &self.signer) {
+            (Some(file), _) => Arc::new(keys::read(file)?),
+            (_, Some(program)) => Arc::new(SignerProgram::open(program)?),
+            _ => unreachable!("clap requires one of them"),
+        })
+    }
+}
 
 /// Draw up a change, sign it first, and write it to a file for two more operators
 #[derive(clap::Args)]
@@ -23,9 +47,8 @@ Example:
 pub struct Propose {
     #[command(flatten)]
     ledger: OwnLedger,
-    /// Your operator key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    #[command(flatten)]
+    key: OperatorKey,
     /// Where to write the proposal
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -60,9 +83,8 @@ pub struct ReviewFile {
 pub struct Sign {
     #[command(flatten)]
     file: Show,
-    /// Your operator key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    #[command(flatten)]
+    key: OperatorKey,
 }
 
 /// Run a proposal that three operators have signed. Anyone may, and twice is the same as once
@@ -83,7 +105,7 @@ pub struct Submit {
 impl Propose {
     pub async fn run(self, output: Output) -> Outcome {
         files::require_absent(&self.out)?;
-        let key = keys::read(&self.key)?;
+        let key = self.key.read()?;
         let (client, ledger) = self.ledger.open()?;
         let operation = self.change.clone().operation(&client, &ledger).await?;
         let proposal = Proposal::draft(&ledger, operation, self.life, &key).await?;
@@ -121,10 +143,10 @@ impl ReviewFile {
 }
 
 impl Sign {
-    pub fn run(self, output: Output) -> Outcome {
+    pub async fn run(self, output: Output) -> Outcome {
         let (path, deployment) = (&self.file.proposal, self.file.deployment.read()?);
         let mut proposal = Proposal::read(path, &deployment)?;
-        proposal.sign(&keys::read(&self.key)?)?;
+        proposal.sign(&self.key.read()?).await?;
         files::replace(path, &files::to_json(proposal.signed()))?;
         show(&proposal, path, &deployment, None, output)
     }

@@ -132,6 +132,11 @@ impl Home {
         let ledger = client.ledger(ledger_named(client.deployment(), &self.ledger)?)?.clone();
         Ok((client, ledger))
     }
+
+    fn open_for(&self, signer: &dyn client::Signer) -> Outcome<Ledger> {
+        let client = self.target.connect_for(signer)?;
+        Ok(client.ledger(ledger_named(client.deployment(), &self.ledger)?)?.clone())
+    }
 }
 
 impl Gate {
@@ -150,7 +155,8 @@ impl Gate {
             }
             Task::Attest { report, key, home } => {
                 let (report, key): (GateReport, _) = (read_json(&report)?, key.read()?);
-                let (upto, applied) = (report.upto, home.open()?.1.attest(&key, report).await?);
+                let (upto, applied) =
+                    (report.upto, home.open_for(&key)?.attest(&key, report).await?);
                 let text = match applied {
                     true => format!("The gate has taken the report, and its cursor is {upto}."),
                     false => "The report waits for more signers.".to_owned(),
@@ -159,7 +165,7 @@ impl Gate {
             }
             Task::Endorse { slot, signature, key, home } => {
                 let (slot, key): (GateSlot, _) = (read_json(&slot)?, key.read()?);
-                home.open()?.1.endorse(&key, &slot, &signature).await?;
+                home.open_for(&key)?.endorse(&key, &slot, &signature).await?;
                 output.show(&json!({ "slot": slot.slot }), format!("Endorsed slot {}.", slot.slot))
             }
             Task::Cover { asset, amount, signer } => {

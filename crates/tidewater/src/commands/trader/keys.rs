@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use wire::{Address, Key, LienFilter, OrderFilter, Refusal, Span};
 
 use super::{KeyFile, READ_WAIT, Signer};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
 /// Make a key, or show its public half, which is the name of your account
@@ -29,11 +29,17 @@ enum KeysVerb {
 
 impl Keys {
     pub async fn run(self, output: Output) -> Outcome {
-        let key = match self.verb {
-            KeysVerb::New => cluster::keys::create(&self.key.path)?,
-            KeysVerb::Show => self.key.read()?,
+        let public = match self.verb {
+            KeysVerb::New if self.key.program.is_some() => {
+                return Err(Failure::bad_input(
+                    "usage",
+                    "a signer makes its key with its own tools",
+                ));
+            }
+            KeysVerb::New => cluster::keys::create(&self.key.path)?.public(),
+            KeysVerb::Show => self.key.public()?,
         };
-        let (public, file) = (key.public(), self.key.path.display().to_string());
+        let file = self.key.program.as_ref().unwrap_or(&self.key.path).display().to_string();
         let mut text = match self.verb {
             KeysVerb::New => format!("Saved a new key in {file}. Its public key is\n{public}"),
             KeysVerb::Show => public.to_string(),

@@ -27,25 +27,34 @@ pub mod tokens;
 mod triggers;
 
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use client::Trader;
-use wire::{Key, SecretKey};
+use wire::Key;
 
 use crate::failure::{Failure, Outcome};
+use crate::signer_program::SignerProgram;
 use crate::target::{DeploymentFile, Target};
 use member::Member;
 use names::Labels;
 
 /// How long a command that reads several ledgers waits for a silent one.
 const READ_WAIT: Duration = Duration::from_secs(3);
+const KEY_FILE: &str = "trader.key";
 
 #[derive(clap::Args)]
 pub struct KeyFile {
     /// The file with your secret key
     #[arg(id = "key", long = "key", value_name = "FILE", display_order = 700)]
-    #[arg(env = "TIDEWATER_KEY", hide_env_values = true, default_value = "trader.key")]
+    #[arg(env = "TIDEWATER_KEY", hide_env_values = true, default_value = KEY_FILE)]
     path: PathBuf,
+    /// A program that signs in place of a key file, such as one for an HSM (docs/signers.md)
+    #[arg(id = "signer", long = "signer", value_name = "PROGRAM", display_order = 701)]
+    program: Option<PathBuf>,
+    /// The program is asked for its key only once.
+    #[arg(skip)]
+    opened: OnceLock<Arc<SignerProgram>>,
 }
 
 /// A key, and which of its accounts is meant.
@@ -68,14 +77,24 @@ pub struct Signer {
 }
 
 impl KeyFile {
-    fn read(&self) -> Outcome<SecretKey> {
+    fn read(&self) -> Outcome<Arc<dyn client::Signer>> {
+        if let Some(program) = &self.program {
+            let usual = std::env::var_os("TIDEWATER_KEY").unwrap_or(KEY_FILE.into());
+            if self.path != usual {
+                return Err(Failure::bad_input("usage", "give --key or --signer, and not both"));
+            }
+            if self.opened.get().is_none() {
+                _ = self.opened.set(SignerProgram::open(program)?.into());
+            }
+            return Ok(self.opened.get().expect("it was just set").clone());
+        }
         cluster::keys::require_file_name(&self.path)?;
         if !self.path.exists() {
             let path = self.path.display();
             let advice = "make one with `tidewater keys new`, or name yours with --key";
             return Err(Failure::bad_input("no_key", format!("{path} does not exist; {advice}")));
         }
-        Ok(cluster::keys::read(&self.path)?)
+        Ok(Arc::new(cluster::keys::read(&self.path)?))
     }
 
     fn public(&self) -> Outcome<Key> {
@@ -115,7 +134,7 @@ impl Signer {
     fn trader_for(&self, account: Option<Key>) -> Outcome<Trader> {
         let key = self.key.file.read()?;
         let principal = self.account_or_own(account.or(Some(key.public())))?;
-        let trader = self.target.connect()?.trader(key);
+        let trader = self.target.connect_for(&key)?.trader(key);
         let is_own = account.is_none() && principal == trader.key();
         Ok(if is_own { trader } else { trader.as_agent_of(principal) })
     }

@@ -1,6 +1,7 @@
 //! `tidewater sub-account`: list sub-accounts, and move collateral and cash between them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Client, Feed, FeedItem, Ledger, Trader, Whereabouts};
@@ -9,8 +10,8 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{
-    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Message, Refusal, SecretKey, Sent,
-    Span, Topic, TransferKind, Usd,
+    Action, Amount, Done, Event, Key, Lien, LienChange, LienId, Message, Refusal, Sent, Span,
+    Topic, TransferKind, Usd,
 };
 
 use super::account::require_answers;
@@ -77,11 +78,11 @@ impl Parent {
 
     async fn between_as(
         &self,
-        key: SecretKey,
+        key: Arc<dyn client::Signer>,
         from: &Member,
         to: &Member,
     ) -> Outcome<(Trader, Key)> {
-        let client = self.target.connect()?;
+        let client = self.target.connect_for(&key)?;
         let from = from.listed_key(key.public(), &client).await?;
         let to = to.listed_key(key.public(), &client).await?;
         Ok((client.trader(key).as_agent_of(from), to))

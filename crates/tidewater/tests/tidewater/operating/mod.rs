@@ -13,6 +13,7 @@ mod restored;
 mod rolling;
 mod segments;
 mod shortfalls;
+mod signers;
 mod standby;
 mod statements;
 mod vault;
