@@ -58,7 +58,7 @@ macro_rules! through {
     )*};
 }
 
-through!(&T, Arc<T>);
+through!(&T, Box<T>, Arc<T>);
 
 /// Asks `signer` for its signature on `command`, for as long as that takes, and checks it.
 pub async fn signature_on(command: &Command, signer: &dyn Signer) -> Result<Signature> {
