@@ -97,3 +97,23 @@ With 4,500 lanes, which is more than a leader takes, refused ones dialled again 
 
 `honest-relays-crowd-out-the-venues-leader`, with 24 relays of 10 links, passed before the changes (a release build, 123 of 123 orders within 2 s) and after (a debug build, 110 of 110). No link was stale.
 Each ran once, on four threads of a machine whose load average was about 300.
+
+## A second reading of the relays' choice
+
+`1713dfc1` loosened two tests to fit its longer trials: one ignored the first 10 s, and one allowed 4 s where it had allowed 1.2. A reader who had written neither drove one honest relay's real `Choice` for ten minutes, from five seeds.
+A link is on time one round after it is taken up, which flatters the relay. The shares are of links and rounds with a lag over 2 s, and the brief allows 1% of proofs.
+
+| The other relays | Links | Worst lag, s | Late in the first minute, % | In ten, % | Last late at, s |
+| --- | --- | --- | --- | --- | --- |
+| Any of these | 4 | 1.0 | 0 | 0 | |
+| Stop | 150 | 1.8 | 0 | 0 | |
+| Work only while it is there | 40 | 2.8 | 0.5 | 0.05 | 2.6 |
+| | 150 | 4.0 | **1.9** | 0.19 | 3.8 |
+| The same, but keep half of the links on time with a low count of relays | 10 | 4.8 | **2.9** | 0.47 | 524 |
+| | 150 | 6.8 | **5.4** | 0.69 | 529 |
+| Stop just after two thirds of the ledgers go down | 10 | 4.6 | **4.1** | 0.41 | 4.8 |
+| | 150 | 5.2 | **4.8** | 0.48 | 5.4 |
+
+So the promise holds over ten minutes in these cases, and not over one. "Never after", above, is wrong: links that are on time and seem short of relays use up trials, so the delay returns when a stay ends.
+The first test now ignores only 4 s, and `pretenders_make_under_one_link_in_a_hundred_late_in_any_minute` is expected to fail.
+The choice was left alone, since its last change drew a crowd that only the machines showed. A relay that is given at most three links never chooses, so one such relay for each link keeps the promise.

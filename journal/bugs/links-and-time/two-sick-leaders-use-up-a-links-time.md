@@ -27,6 +27,13 @@ The wait for a link that was dark already was at first [too long](late-wait-igno
 so no rule can tell them apart. Any longer time falls to one more sick leader, and with no limit one order on a dead link would block its market for good.
 That rules out only a longer wait. Taking such an order off the book until its link is back has not been tried. It needs a new state of an order in feeds and clients, and a rule for one that would cross on its return.
 
+**Leaving the order on the book failed** (`aa7d5519`). Once its 4 s were over, takers passed over a maker on a dark link, as they do a relative's order. The open test then passed, and no dead link counted as alive.
+But nothing can rest across an order that stays, so a minute after its link had died, one bid still had every offer at or below its price refused with `would_cross`. Five tests that expect such a maker to be cancelled failed too.
+One of them expects that at 3.9 s, in the state in which the open test expects the orders to remain at 8 s. So no rule passes both.
+`a_dead_links_bid_keeps_no_offer_off_the_book` now guards against this design.
+
+Another cure, also untried, leaves the rules alone. A leader with a blocked port for clients still reaches its followers, so they could pass proofs on over the peers' connections. The link would then never go stale.
+
 **Test.** `two_sick_leaders_in_quick_succession_cost_no_maker_its_orders`, `the_links_that_a_sick_leader_of_the_venue_cut_off_are_awaited_by_the_next`,
 `an_election_at_the_venue_takes_no_time_from_a_ledger_that_is_replacing_a_sick_leader`. For the opposite error: `elections_cannot_keep_a_dead_link_awaited`,
 `a_ledger_that_keeps_changing_leaders_holds_up_a_book_for_a_sixth_of_the_time_at_most`, `a_link_that_was_long_dark_is_not_awaited_after_an_election`.

@@ -122,18 +122,37 @@ async fn a_link_whose_relays_stop_just_after_other_ledgers_went_down_waits_one_t
     assert!(relay.carries(last));
 }
 
-#[tokio::test(start_paused = true)]
-async fn relays_that_work_only_while_it_is_there_soon_delay_nothing() {
+/// For each round of ten minutes, how many links lag by over 2 s. Other relays carry a link only while
+/// the honest one does, unless it is a decoy. They keep that on time, and make it seem short of relays.
+async fn late_beside_pretenders(is_decoy: fn(LedgerId) -> bool) -> Vec<usize> {
     let relay = &mut Model::new(1).relays[0];
     let (mut lags, mut late) = (vec![Span(0); LEDGERS.into()], vec![]);
-    for _ in 0..3_000 {
+    for round in 1..=3_000 {
         tokio::time::advance(ROUND).await;
         for (ledger, lag) in ledgers().zip(&mut lags) {
-            *lag = if relay.carries(ledger) { Span(0) } else { Span(lag.0 + Span::from(ROUND).0) };
+            let is_carried = relay.carries(ledger) || is_decoy(ledger);
+            *lag = if is_carried { Span(0) } else { Span(lag.0 + Span::from(ROUND).0) };
         }
         late.push(lags.iter().filter(|lag| **lag > Span::seconds(2)).count());
-        let link = |(peer, lag): (_, &Span)| LinkRelays { peer, relays: 1_000, lag: Some(*lag) };
+        let relays = |peer| if is_decoy(peer) && round % 25 != 0 { 2 } else { 1_000 };
+        let link =
+            |(peer, lag): (_, &Span)| LinkRelays { peer, relays: relays(peer), lag: Some(*lag) };
         relay.revise(&Vec::from_iter(ledgers().zip(&lags).map(link)));
     }
-    assert_eq!(late[50..].iter().sum::<usize>(), 0);
+    late
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_work_only_while_it_is_there_soon_delay_nothing() {
+    assert_eq!(late_beside_pretenders(|_| false).await[20..].iter().sum::<usize>(), 0);
+}
+
+/// A known issue: a relay tries only a few links at once, and those that are on time count too.
+#[tokio::test(start_paused = true)]
+#[should_panic = "over 1% were late"]
+async fn pretenders_make_under_one_link_in_a_hundred_late_in_any_minute() {
+    for minute in late_beside_pretenders(|it| it.0 % 2 == 0).await.chunks(300) {
+        let (late, all) = (minute.iter().sum::<usize>(), minute.len() * usize::from(LEDGERS));
+        assert!(100 * late <= all, "over 1% were late");
+    }
 }
