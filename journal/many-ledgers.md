@@ -59,6 +59,18 @@ With that (`68657bcd`), 15 relays and then 135 more left all 150 links fresh, in
 but a sender's tunnel was full and its connection to the conductor timed out, so nothing was measured. **Killing the venue's leader then cost five elections in 35 s,** with no load.
 Each successor held 2,700 to 5,000 connections, and gave way for being out of reach.
 
+## Sixty ledgers, measured
+
+These are of `80a5ce8d`, on 24 shared virtual machines with IFMA, 2 ms apart. Ten of 8 threads each held 30 collateral replicas, 12 observers and 6 relays for every link. Six machines sent the load of `bench/many-ledgers.toml`, with 60 ledgers.
+The hosts took up to 0.8 threads from the venue's machines, and 3.6 from one of the others. Both runs passed with a clean audit.
+
+| Accounts at the venue | Served, % | Lock to margin p50; p99, ms | Order p50; p99, ms | Proof p99, ms | Slowest seizure, ms |
+| --- | --- | --- | --- | --- | --- |
+| 186,000 | 99.94 | 50; 237 | 32; 545 | 149 | 465 |
+| Twice that, since the second run used the same ledgers | 100 | 49; 119 | 37; 123 | 83 | 514 |
+
+The venue's leader had about 1,000 connections, and its machine used 3.6 threads. The collateral ledgers used about 48 threads in all, and 20 of them with no load.
+The first leader, whose host was the slowest, gave way during the second loading. Killing its successor, with no load, cost one election of 98 ms, and every link was fresh 25 s later.
 ## A crowd at a new leader
 
 `replica/tests/replica/crowds.rs` runs the real replicas and clients on the simulated network, with ports as Linux has them: a queue of 4,096 that keeps the connections of callers who have left, and drops attempts when it is full.
@@ -98,15 +110,22 @@ With 4,500 lanes, which is more than a leader takes, refused ones dialled again 
 `honest-relays-crowd-out-the-venues-leader`, with 24 relays of 10 links, passed before the changes (a release build, 123 of 123 orders within 2 s) and after (a debug build, 110 of 110). No link was stale.
 Each ran once, on four threads of a machine whose load average was about 300.
 
-## Sixty ledgers, measured
+## A second reading of the relays' choice
 
-These are of `80a5ce8d`, on 24 shared virtual machines with IFMA, 2 ms apart. Ten of 8 threads each held 30 collateral replicas, 12 observers and 6 relays for every link. Six machines sent the load of `bench/many-ledgers.toml`, with 60 ledgers.
-The hosts took up to 0.8 threads from the venue's machines, and 3.6 from one of the others. Both runs passed with a clean audit.
+`1713dfc1` loosened two tests to fit its longer trials: one ignored the first 10 s, and one allowed 4 s where it had allowed 1.2. A reader who had written neither drove one honest relay's real `Choice` for ten minutes, from five seeds.
+A link is on time one round after it is taken up, which flatters the relay. The shares are of links and rounds with a lag over 2 s, and the brief allows 1% of proofs.
 
-| Accounts at the venue | Served, % | Lock to margin p50; p99, ms | Order p50; p99, ms | Proof p99, ms | Slowest seizure, ms |
+| The other relays | Links | Worst lag, s | Late in the first minute, % | In ten, % | Last late at, s |
 | --- | --- | --- | --- | --- | --- |
-| 186,000 | 99.94 | 50; 237 | 32; 545 | 149 | 465 |
-| Twice that, since the second run used the same ledgers | 100 | 49; 119 | 37; 123 | 83 | 514 |
+| Any of these | 4 | 1.0 | 0 | 0 | |
+| Stop | 150 | 1.8 | 0 | 0 | |
+| Work only while it is there | 40 | 2.8 | 0.5 | 0.05 | 2.6 |
+| | 150 | 4.0 | **1.9** | 0.19 | 3.8 |
+| The same, but keep half of the links on time with a low count of relays | 10 | 4.8 | **2.9** | 0.47 | 524 |
+| | 150 | 6.8 | **5.4** | 0.69 | 529 |
+| Stop just after two thirds of the ledgers go down | 10 | 4.6 | **4.1** | 0.41 | 4.8 |
+| | 150 | 5.2 | **4.8** | 0.48 | 5.4 |
 
-The venue's leader had about 1,000 connections, and its machine used 3.6 threads. The collateral ledgers used about 48 threads in all, and 20 of them with no load.
-The first leader, whose host was the slowest, gave way during the second loading. Killing its successor, with no load, cost one election of 98 ms, and every link was fresh 25 s later.
+So the promise holds over ten minutes in these cases, and not over one. "Never after", above, is wrong: links that are on time and seem short of relays use up trials, so the delay returns when a stay ends.
+The first test now ignores only 4 s, and `pretenders_make_under_one_link_in_a_hundred_late_in_any_minute` is expected to fail.
+The choice was left alone, since its last change drew a crowd that only the machines showed. A relay that is given at most three links never chooses, so one such relay for each link keeps the promise.
