@@ -44,7 +44,7 @@ impl Congestion {
         self.uncommitted.push_back((0, self.uncommitted_bytes >= WINDOW_MIN));
     }
 
-    /// Adds a command or a proof to the newest block.
+    /// Counts the newest block as it is sent. Its plain size would mislead, since some blocks shrink far more than others.
     pub fn add(&mut self, bytes: usize) {
         let block = self.uncommitted.back_mut().expect("a block has begun");
         *block = (block.0 + bytes, self.uncommitted_bytes >= WINDOW_MIN);

@@ -177,7 +177,7 @@ impl Setup {
                 }
                 items += 1;
                 steps[class as usize] += self.item(class).0;
-                Some(Size { steps: self.item(class).0 as usize, bytes: 0, markup: 1.0 })
+                Some(Size { steps: self.item(class).0 as usize, markup: 1.0 })
             });
             steps[Class::Background as usize] = if has_background { allowance.into() } else { 0 };
             let time = Class::VARIANTS.iter().map(|it| steps[*it as usize] * self.item(*it).1);
@@ -391,7 +391,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
         steps = [0; CLASSES];
         governor.cut(demand, Stamp(now), now, |class| {
             matches!(class, Class::Cancels | Class::Orders).then(|| steps[class as usize] += 1)?;
-            Some(Size { steps: 1, bytes: 0, markup: 1.0 })
+            Some(Size { steps: 1, markup: 1.0 })
         });
         let [.., cancels, orders] = steps;
         governor.committed(now);
@@ -408,11 +408,11 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
 fn while_execution_is_overdue_only_a_proof_calls_for_a_block() {
     let relaxed = Demand { any: true, ..Demand::default() };
     let (hurried, mut governor) = (Demand { hurried: true, ..relaxed }, Governor::new(0, true));
-    let long = Size { steps: 10_000, bytes: 0, markup: 1.0 };
+    let long = Size { steps: 10_000, markup: 1.0 };
     governor.cut(relaxed, Stamp(0), 0, |class| (class == Class::Orders).then_some(long));
     governor.committed(0);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100_000)), [None, Some(1_000)]);
-    let mut proof = Some(Size { steps: 10, bytes: 0, markup: 1.0 });
+    let mut proof = Some(Size { steps: 10, markup: 1.0 });
     governor
         .cut(hurried, Stamp(100_000), 100_000, |class| proof.take_if(|_| class == Class::Proofs));
     assert!(proof.is_none());
@@ -445,7 +445,7 @@ fn late_orders_that_are_quick_to_execute_are_not_held_to_one_full_block_in_each_
         let (is_loaded, mut commands) = (block >= 2_000, 0);
         governor.cut(demand, Stamp(now), now, |class| {
             (is_loaded && class == Class::Orders).then(|| commands += 1)?;
-            Some(Size { steps: 1, bytes: 0, markup: 1.0 })
+            Some(Size { steps: 1, markup: 1.0 })
         });
         let took = 150 + u64::from(commands);
         governor.committed(now);
