@@ -161,9 +161,15 @@ impl Observer {
         }
     }
 
+    /// That of its last block.
+    fn term(&self) -> u64 {
+        self.head.borrow().as_ref().map_or(0, |head| head.block.term)
+    }
+
     /// Takes in the hash of the replica in a `seat`, or else its own.
     fn compare(&self, seat: Option<usize>, fingerprint: Fingerprint) {
-        let verdict = self.comparison.lock().add(seat, fingerprint);
+        let term = self.term();
+        let verdict = self.comparison.lock().add(seat, fingerprint, term);
         if verdict == Some(Verdict::Differs) && self.is_sound.swap(false, Relaxed) {
             _ = self.outvoted.try_send(fingerprint.block);
         }

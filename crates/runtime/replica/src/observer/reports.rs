@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Ledger, Overflow};
+use client::{Connection, Ledger, Overflow};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEPT_RANGES_MAX, KEYS, Kept, Refusal};
+use wire::{KEPT_RANGES_MAX, KEYS, Kept, Refusal, Restore, Role};
 
 use super::Observer;
 use crate::records::Archive;
@@ -36,7 +36,6 @@ pub async fn run(
         let mut last = None;
         loop {
             let refusal = report(&observer, &ledger, seat, &kept).await;
-            observer.comparison.lock().forget(seat);
             if let Some(refusal @ Refusal::Invalid { .. }) = &refusal
                 && last.as_ref() != Some(refusal)
             {
@@ -65,11 +64,7 @@ async fn report(
     }
     let comparing = async {
         loop {
-            let mut hashes = connection.subscribe(0, &Request::Fingerprints, Overflow::Wait);
-            while let Some((_, Response::Fingerprint(theirs))) = hashes.next().await {
-                observer.compare(Some(seat), theirs);
-            }
-            observer.comparison.lock().forget(seat);
+            compare(observer, &connection, seat).await;
             sleep(REPORT_GAP).await;
         }
     };
@@ -86,5 +81,20 @@ async fn report(
         refusal = reporting => refusal,
         never = comparing => never,
         () = connection.closed() => None,
+    }
+}
+
+/// Compares a replica's hashes, until it sends no more or must be asked again which history they are of.
+async fn compare(observer: &Observer, replica: &Connection, seat: usize) {
+    let Some(Response::Status(status)) = replica.call(&Request::Status).await else { return };
+    if !matches!(status.role, Role::Leader | Role::Follower) {
+        return;
+    }
+    observer.comparison.lock().begin_seat(seat, status.term);
+    let mut hashes = replica.subscribe(0, &Request::Fingerprints, Overflow::Wait);
+    while let Some((_, Response::Fingerprint(theirs))) = hashes.next().await
+        && !Restore::is_between(status.term, observer.term())
+    {
+        observer.compare(Some(seat), theirs);
     }
 }

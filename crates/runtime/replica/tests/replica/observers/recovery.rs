@@ -107,25 +107,33 @@ async fn history_at(group: &Group, index: usize) -> (Vec<u64>, Vec<Restore>) {
     (blocks, overview.value.restores)
 }
 
+fn back_up(group: &Group) -> Vec<DiskImage> {
+    group.seats.iter().map(|it| it.machine.disk_image()).collect()
+}
+
+async fn restore(group: &mut Group, backups: &[DiskImage]) {
+    group.seats.iter_mut().for_each(Seat::power_off);
+    for (seat, backup) in group.seats.iter_mut().zip(backups) {
+        seat.machine.restore_disk(backup);
+        consensus::skip_terms(&seat.machine.start(), &seat.config.folder).await.unwrap();
+        seat.kill();
+    }
+    group.seats.iter_mut().for_each(Seat::start);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_costs_observers_only_the_blocks_that_it_gave_up() {
     for are_away in [false, true] {
         let mut group = cramped(None).await;
         let kept = group.run(&alice(), breach()).await.block;
         flood(&group).await;
-        let backups = Vec::from_iter(group.seats.iter().map(|it| it.machine.disk_image()));
+        let backups = back_up(&group);
         for _ in 0..300 {
             group.run(&alice(), breach()).await;
         }
         pass(100).await;
-        group.seats.iter_mut().for_each(Seat::power_off);
         group.observers.iter_mut().filter(|_| are_away).for_each(Observer::kill);
-        for (seat, backup) in group.seats.iter_mut().zip(&backups) {
-            seat.machine.restore_disk(backup);
-            consensus::skip_terms(&seat.machine.start(), &seat.config.folder).await.unwrap();
-            seat.kill();
-        }
-        group.seats.iter_mut().for_each(Seat::start);
+        restore(&mut group, &backups).await;
         flood(&group).await;
         flood(&group).await;
         group.observers.iter_mut().filter(|_| are_away).for_each(Observer::start);
@@ -135,5 +143,26 @@ async fn a_restore_costs_observers_only_the_blocks_that_it_gave_up() {
         }
         let restored = group.client.overview().await.unwrap().value.restores[0];
         assert_eq!(group.client.restored_export().await.unwrap().at.stamp, restored.stamp);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_ledgers_hashes_do_not_outvote_observers_that_have_the_lost_blocks() {
+    // The replicas then hash every block.
+    let options = Options { snapshot_period: Span::millis(100), ..Options::default() };
+    let mut group = Group::start(&World::new(2), HOME, options).await;
+    pass(2_000).await;
+    let (kept, backups) = (group.records().await, back_up(&group));
+    pass(3_000).await;
+    group.observers.iter_mut().for_each(Observer::kill);
+    restore(&mut group, &backups).await;
+    pass(5_000).await;
+    // The observers wait for these two before they give their copies up.
+    group.seats[..2].iter_mut().for_each(Seat::kill);
+    group.observers.iter_mut().for_each(Observer::start);
+    pass(15_000).await;
+    for index in 0..2 {
+        assert_eq!(group.observer_metric(index, "standby_divergences_total").await, 0.0);
+        comes_to_serve(&group, index, &kept).await;
     }
 }
