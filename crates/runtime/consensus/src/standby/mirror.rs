@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 use super::Shipment;
 use crate::disk::folder;
+use crate::format::skip::has_skipped;
 use crate::format::{Entry, Record, decode, read_meta};
 use crate::node::endorsements::is_endorsed;
 use crate::raft::Chain;
@@ -94,6 +95,8 @@ pub struct Mirror {
     /// The bytes of the entries that wait in memory for [`LAZY_GAP`].
     lazy_bytes: AtomicUsize,
     takes_unhashed: AtomicBool,
+    /// The end of an earlier copy, which the log must pass before the seed is loaded.
+    to_pass: Mutex<Option<Position>>,
     /// The next entry to be executed, once a state has been loaded.
     next: watch::Sender<u64>,
     group: String,
@@ -131,12 +134,13 @@ impl Mirror {
             store.write_no_zeros();
         }
         let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
-        let (headers, received, checked, next, takes_unhashed) = Default::default();
+        let (headers, received, checked, next, takes_unhashed, to_pass) = Default::default();
         let unsynced = unsynced.into();
         Ok(Self {
             purpose,
             lazy_bytes: 0.into(),
             takes_unhashed,
+            to_pass,
             next,
             group,
             store,
@@ -197,6 +201,18 @@ impl Mirror {
         self.takes_unhashed.store(true, Relaxed);
     }
 
+    /// Has it load its seed only once its log has passed the `end` of an earlier copy, or a restore since.
+    pub fn defer_loading(&self, end: Option<Position>) {
+        *self.to_pass.lock() = end;
+    }
+
+    /// Whether its log has yet to get that far. One that is too long to keep unexecuted does not wait.
+    pub fn is_deferred(&self) -> bool {
+        let Some((end, last)) = self.to_pass.lock().zip(self.last()) else { return false };
+        let has_passed = last.index >= end.index || has_skipped(end.term, last.term);
+        !has_passed && self.checked().is_none() && self.unchecked_bytes() <= UNCHECKED_BYTES_MAX
+    }
+
     /// Where the seed is that a `shipment` begins, if it begins one.
     pub fn seed_in(shipment: &[u8]) -> Option<Position> {
         Some(decode::<Shipment>(shipment).ok()?.manifest?.header.last.into())
@@ -210,7 +226,9 @@ impl Mirror {
 
     /// Waits until all of its log has gone to the state machine, if every block is to be executed.
     pub async fn drain(&self) {
-        if let Some(last) = self.last().filter(|_| self.purpose == Purpose::Records) {
+        if let Some(last) = self.last().filter(|_| self.purpose == Purpose::Records)
+            && !self.is_deferred()
+        {
             drop(self.next.subscribe().wait_for(|next| *next > last.index).await);
         }
     }
@@ -367,7 +385,8 @@ impl Mirror {
     pub async fn execute(&self, machine: &mut impl StateMachine) -> Fault {
         let executing = async {
             let mut received = self.received.subscribe();
-            drop(received.wait_for(|()| self.store.snapshot().is_some()).await);
+            let may_load = |_: &()| self.store.snapshot().is_some() && !self.is_deferred();
+            drop(received.wait_for(may_load).await);
             let file = self.store.snapshot().expect("a store keeps its snapshot");
             let (mut chain, cuts) = Chain::new(&file, watch::channel(vec![]).1);
             if self.purpose == Purpose::Records {

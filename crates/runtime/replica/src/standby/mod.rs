@@ -153,7 +153,7 @@ impl<R: Rules> Standby<R> {
             let number = self.folder.sweep().await?;
             if let Some(copy) = self.open(number, None).await? {
                 let ended = self.keep(&copy, outgoing, false).await?;
-                self.source.note_end(ended.last);
+                self.source.note_end(ended.last.filter(|_| !copy.mirror.is_deferred()));
                 // The link says which is complete, even if `keep` was interrupted as it moved that.
                 if self.folder.current().await?.is_some_and(|(current, _)| current == number) {
                     outgoing = Some(ended);

@@ -236,6 +236,10 @@ impl Source {
             }
         }
         let after = copy.mirror.resume_after().map(|it| (it.term, it.index));
+        if after.is_none() {
+            // Loading a state drops the later records, so the log must first show that it makes them again.
+            copy.mirror.defer_loading(self.reached.filter(|_| seed != Seed::Newest));
+        }
         let mut earliest = 0;
         if after.is_none() && seed != Seed::Newest {
             match timeout(2 * patience, self.earliest_seed(&connection)).await {

@@ -166,3 +166,23 @@ async fn a_restored_ledgers_hashes_do_not_outvote_observers_that_have_the_lost_b
         comes_to_serve(&group, index, &kept).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_ends_before_a_restore_costs_an_observer_no_record() {
+    let mut group = Group::start(&World::new(2), HOME, crate::frequent_snapshots()).await;
+    pass(1_000).await;
+    // It comes back with the start of the log, and holds that for the observer which stays away.
+    group.seats[4].kill();
+    for _ in 0..3 {
+        run_often(&group).await;
+        pass(1_000).await;
+    }
+    let (kept, backups) = (group.records().await, back_up(&group));
+    pass(1_000).await;
+    group.observers.iter_mut().for_each(Observer::kill);
+    restore(&mut group, &backups).await;
+    pass(5_000).await;
+    group.observers[0].start();
+    pass(5_000).await;
+    comes_to_serve(&group, 0, &kept).await;
+}
