@@ -149,6 +149,23 @@ async fn a_term_that_starts_from_two_wrong_clocks_of_three_stalls_nobody_who_joi
     until("the ledger signs", async || makes_certificates(&group).await.then_some(())).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_step_that_was_refused_is_not_handed_to_the_next_leader() {
+    for phase in [0, 25, 50, 75] {
+        let mut group = Group::home().await;
+        let [_, stays_wrong, set_right @ .., _] = group.ranks().await;
+        pass(1_000 + phase).await;
+        // The leader hears each clock once in that time.
+        group.seats[stays_wrong].machine.set_wall_error(HOUR);
+        set_right.iter().for_each(|it| group.seats[*it].machine.set_wall_error(HOUR));
+        pass(100).await;
+        set_right.iter().for_each(|it| group.seats[*it].machine.set_wall_error(0));
+        pass(5_000).await;
+        assert!(makes_certificates(&group).await, "it stalls at phase {phase}");
+        group.seats.iter_mut().for_each(Seat::kill);
+    }
+}
+
 /// Draws one fault. Some leave wrong clocks, or replicas down, for later ones to meet.
 async fn strike(group: &mut Group, random: &Random) {
     let mut seats = Vec::from_iter(0..KEYS);
