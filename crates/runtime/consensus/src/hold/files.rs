@@ -181,10 +181,15 @@ impl Files {
         self.base_that_leads_to(if is_before_restore { purged.min(until.index) } else { 0 })
     }
 
-    /// A piece of the base, unless that no longer ends at `last`.
-    pub fn piece(&self, last: store::LogId, number: u64) -> io::Result<Option<Bytes>> {
+    /// A piece of the base, unless that no longer ends at `last`. A damaged base is removed, or an
+    /// observer would begin it again for ever.
+    pub fn piece(&mut self, last: store::LogId, number: u64) -> io::Result<Option<Bytes>> {
         let base = self.base.as_ref().filter(|it| it.manifest.header.last == last);
-        base.map(|_| self.read(&piece_name(number))).transpose()
+        let piece = base.map(|_| self.read(&piece_name(number))).transpose();
+        if piece.as_ref().is_err_and(is_lost) {
+            self.remove_base()?;
+        }
+        piece
     }
 
     pub fn mark_started(&mut self) -> io::Result<()> {

@@ -147,7 +147,11 @@ impl Hold {
         manifest_of: impl Fn(&Snapshot) -> Manifest,
     ) {
         let (observers, Some(own)) = (*self.observers.borrow(), store.snapshot()) else { return };
-        let is_restore = has_skipped(own.last().term, next.term);
+        // The log shows a restore sooner. A backup's last entries may be ones that the ledger had replaced.
+        let newest = store.last().map_or(next, Position::from);
+        let is_restore = has_skipped(own.last().term, newest.term);
+        let next =
+            if is_restore && !has_skipped(own.last().term, next.term) { newest } else { next };
         if observers == Observers::NONE || self.state.lock().has_started && !is_restore {
             return;
         }

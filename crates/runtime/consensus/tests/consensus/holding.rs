@@ -7,7 +7,7 @@ use tidewater_consensus::standby::{Mirror, Purpose, Shipper, Unshipped};
 use tidewater_consensus::{HeldBound, Observers, Position, Seat, Tuning, skip_terms};
 use tokio::time::sleep;
 
-use crate::group::{ALL, FOLDER, Group, fill, holder, ms, short_log};
+use crate::group::{ALL, FOLDER, Group, bulky, fill, holder, ms, short_log};
 use crate::list::List;
 
 /// Restarts each replica in turn, with observers listed that have yet to report.
@@ -181,6 +181,48 @@ async fn a_damaged_file_is_never_shipped() {
     group.settle(&blocks).await;
     assert_eq!(shipped(&group, 0, from).await.1, Some(Unshipped::Gone));
     assert_eq!(shipped(&group, 1, from).await.1, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_that_is_found_damaged_is_not_offered_again() {
+    let (group, mut blocks) = observed_group(5, short_log()).await;
+    fill(&group, &mut blocks, 20).await;
+    group.machine(0).flip_bit("data/held/base-0".as_ref(), 0);
+    let mut shipper = group.consensus(0).ship_from_base().await.unwrap();
+    assert_eq!(shipper.next(executed(&group, 0)).await.err(), Some(Unshipped::Gone));
+    assert_eq!(group.consensus(0).ship_from_base().await.err(), Some(Unshipped::Gone));
+}
+
+/// An observer has records of other blocks in their places, and must execute these.
+#[tokio::test(start_paused = true)]
+async fn the_base_after_a_restore_precedes_the_backups_entries_that_had_not_committed() {
+    let (mut group, mut blocks) = observed_group(7, short_log()).await;
+    fill(&group, &mut blocks, 10).await;
+    let [leader, follower, ..] = group.cast().await;
+    sleep(ms(200)).await;
+    let committed = executed(&group, leader);
+    report(&group, committed, committed);
+    group.isolate(&[leader]);
+    (0..20).for_each(|number| group.propose(leader, &bulky(1_000 + number)));
+    sleep(ms(2_000)).await;
+    let (backup, ahead) = (group.machine(leader).disk_image(), executed(&group, follower));
+    assert!(ahead.term > committed.term);
+
+    ALL.into_iter().for_each(|seat| group.power_off(seat));
+    group.heal();
+    for seat in ALL {
+        group.machine(seat).restore_disk(&backup);
+        skip_terms(&group.machine(seat).start(), FOLDER.as_ref()).await.unwrap();
+        group.start(seat).await;
+    }
+    report(&group, ahead, ahead);
+    blocks.extend((0..20).map(|number| bulky(1_000 + number)));
+    group.settle(&blocks).await;
+    sleep(ms(200)).await;
+    fill(&group, &mut blocks, 40).await;
+    let shipper = group.consensus(leader).ship_from_base().await.unwrap();
+    let (base, copied) = copy(&group, leader, shipper).await;
+    assert!(base <= committed && copied == blocks, "it began at {base:?}");
 }
 
 #[tokio::test(start_paused = true)]
