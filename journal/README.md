@@ -141,6 +141,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [What a client takes from a gateway](trusting-a-gateway.md)
 - [Signed answers](signed-answers.md)
 - [Signed answers in Python and TypeScript](signed-answers-in-the-clients.md)
+- [Outside signers and saved commands](outside-signers.md)
 - [Feed servers, and feeds that cannot collapse](feed-servers.md)
 - [What a crowd costs gateways, feed servers and replicas](cost-of-a-crowd.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)

@@ -48,6 +48,7 @@ export class Client {
   readonly #whereabouts: Whereabouts;
   readonly #sockets: Sockets;
   readonly #commands: Commands;
+  readonly #signer: api.Key | undefined;
   readonly #owner: api.Key | undefined;
   /** The account that the key acts for, unless that is its own. */
   readonly #principal: api.Key | undefined;
@@ -66,6 +67,7 @@ export class Client {
     this.#whereabouts = new Whereabouts(gateways, reads);
     this.#sockets = new Sockets(gateways);
     this.#commands = new Commands(gateways, this.#sockets, this.#directory, reads, key, options);
+    this.#signer = key?.publicKey;
     this.#owner = account ?? key?.publicKey;
     this.#principal = account === key?.publicKey ? undefined : account;
     this.#child = key && account && isParent(key.publicKey, account) ? account : undefined;
@@ -221,6 +223,20 @@ export class Client {
   /** Makes a new command. Save the result first to be able to `resend` it after a crash. */
   async sign(ledger: api.LedgerId, action: api.Action): Promise<api.Signed> {
     return this.#commands.sign(ledger, this.#addressed(action));
+  }
+
+  /**
+   * An unsigned command that can be signed elsewhere, and given to `resend`, within `life`. It is for
+   * this client's key, or else its `account`. It runs at most once, and never after its ledger is restored.
+   */
+  async draft(ledger: api.LedgerId, action: api.Action, life = "24h"): Promise<api.Command> {
+    const signer = this.#signer;
+    return this.#commands.draft(
+      ledger,
+      signer ?? this.#account(),
+      signer ? this.#addressed(action) : action,
+      life,
+    );
   }
 
   /** Sends a signed command until it has a result. However often, it runs at most once. */

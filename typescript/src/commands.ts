@@ -3,12 +3,14 @@
 import { hasOrders, opensRisk } from "./actions.js";
 import { Clocks, namingTerm } from "./clocks.js";
 import { type Directory, invalid } from "./directory.js";
+import { signingBytes } from "./encoding.js";
 import { Refused } from "./errors.js";
 import type { Gateways } from "./gateways.js";
 import { Outbox, type Report } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
 import type { Reads } from "./reads.js";
-import type { Action, Done, LedgerId, Signed, Span } from "./schema.js";
+import { savedFields } from "./saved.js";
+import type { Action, Command, Done, Key, LedgerId, Signed, Span } from "./schema.js";
 import { Session, newRequest } from "./session.js";
 import { OutsideSigner, type Signer } from "./signers.js";
 import type { Sockets } from "./sockets.js";
@@ -81,6 +83,16 @@ export class Commands {
       throw new Refused({ code: "deadline_passed", message, retryable: true });
     }
     return this.key.sign(command, expires - now());
+  }
+
+  async draft(ledger: LedgerId, signer: Key, given: Action, life: Span): Promise<Command> {
+    const action = copyOf(given);
+    const fields = await savedFields(this.reads, ledger, action, life);
+    await this.directory.check(ledger, action);
+    const command = { deployment: this.reads.deployment.id, ledger, signer, ...fields, action };
+    // An action that cannot be encoded is refused now, and not a day later.
+    signingBytes(command);
+    return command;
   }
 
   execute(ledger: LedgerId, action: Action): Promise<Done> {

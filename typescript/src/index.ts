@@ -16,3 +16,4 @@ export type * from "./schema.js";
 export { OutsideSigner, type Signer } from "./signers.js";
 export { subAccountKey } from "./sub-accounts.js";
 export { decimal, microseconds, millionths } from "./values.js";
+export { type KnownNames, describe } from "./words.js";

@@ -19,6 +19,7 @@ from .feeds import Snapshot, Update
 from .keys import SecretKey
 from .signers import OutsideSigner
 from .sub_accounts import sub_account_key
+from .words import describe
 
 __all__ = [
     "AsyncClient",
@@ -37,6 +38,7 @@ __all__ = [
     "TidewaterError",
     "Unreachable",
     "Update",
+    "describe",
     "events",
     "gate",
     "models",

@@ -134,6 +134,7 @@ class Client:
     caps = _call(AsyncClient.caps)
     report = _call(AsyncClient.report)
     sign = _call(AsyncClient.sign)
+    draft = _call(AsyncClient.draft)
     resend = _call(AsyncClient.resend)
     execute = _call(AsyncClient.execute)
 

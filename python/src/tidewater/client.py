@@ -822,6 +822,14 @@ class AsyncClient:
         """Makes a new command. Save the result first to be able to `resend` it after a crash."""
         return await self._commands.sign(ledger, action, uptime())
 
+    async def draft(self, ledger: int, action: Json, life: Duration = "24h") -> Json:
+        """An unsigned command that can be signed elsewhere, and given to `resend`, within `life`.
+
+        It is for this client's key, or else its `account`. It runs at most once, and never after
+        its ledger is restored. `describe` puts it in words.
+        """
+        return await self._commands.draft(ledger, action, microseconds(life))
+
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
         return await self._commands.resend(signed)

@@ -16,7 +16,7 @@ from .barriers import Barriers, new_request
 from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
-from .encoding import EncodedCommand
+from .encoding import EncodedCommand, signing_bytes
 from .errors import OutcomeUnknown, Refused, Unreachable, unsent
 from .loops import PerLoop
 from .outbox import NotResent, Outbox
@@ -24,6 +24,7 @@ from .outcomes import Outcomes, may_run
 from .reads import Reads
 from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import Answer
+from .saved import saved_fields
 from .signers import OutsideSigner, Signer
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
@@ -53,6 +54,7 @@ class Commands:
         deadline: int,
         order_deadline: int,
     ) -> None:
+        self._reads = reads
         self._trust, self._outcomes = trust, Outcomes(transport, trust, reads)
         self.reports = Reports(reads, directory)
         self.order = CallOrder()
@@ -70,6 +72,24 @@ class Commands:
 
     async def sign(self, ledger: int, action: Json, called: float) -> Json:
         return _plain(await self._sign(ledger, action, called, None))
+
+    async def draft(self, ledger: int, action: Json, life: int) -> Json:
+        if (signer := self._key.public if self._key else self.principal) is None:
+            raise ValueError("give the client a `key`, or the `account` that will sign")
+        if self.child:
+            action = on_behalf_of(self.child, action)
+        elif self._key:
+            self._check_account(action)
+        fields = await saved_fields(self._reads, ledger, action := deepcopy(action), life)
+        await self._directory.check_action(ledger, action)
+        header = {
+            "deployment": await self._trust.deployment_id(),
+            "ledger": ledger,
+            "signer": signer,
+        }
+        # An action that cannot be encoded is refused now, and not a day later.
+        signing_bytes(command := header | fields | {"action": action})
+        return command
 
     async def _sign(self, ledger: int, action: Json, called: float, number: int | None) -> Json:
         if self._key is None:

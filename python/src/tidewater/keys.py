@@ -21,7 +21,7 @@ class SecretKey:
     def __init__(self, seed: bytes) -> None:
         self._key = SigningKey(seed)
         self.public: str = bytes(self._key.verify_key).hex()
-        self.address = _address_of(self.public)
+        self.address = address_of(self.public)
         """The same name with a checksum, for people to pass on."""
 
     @classmethod
@@ -59,7 +59,7 @@ def public_key(name: str) -> str:
     """The key that an address names. Anything else is taken to be a key already."""
     if not (address := name.strip().lower()).startswith("tw"):
         return name
-    if not re.fullmatch("tw[0-9a-f]{72}", address) or _address_of(address[2:66]) != address:
+    if not re.fullmatch("tw[0-9a-f]{72}", address) or address_of(address[2:66]) != address:
         raise ValueError(f"the address {name!r} has a wrong checksum; check it for typos")
     return address[2:66]
 
@@ -75,5 +75,5 @@ def usable_key(name: str, role: str) -> str:
     return key
 
 
-def _address_of(key: str) -> str:
+def address_of(key: str) -> str:
     return f"tw{key}{hashlib.sha256(bytes.fromhex(key)).hexdigest()[:8]}"

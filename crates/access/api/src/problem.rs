@@ -65,8 +65,8 @@ enum Retry {
 impl Problem {
     /// A ledger's final refusal of a command.
     pub fn decided(refusal: Refusal, block: u64, stamp: Stamp) -> Self {
-        // This decides nothing: a caller that took it for a refusal might run the command twice.
-        if refusal == Refusal::OutcomeForgotten {
+        // These decide nothing: a caller that took one for a refusal might run the command twice.
+        if matches!(refusal, Refusal::OutcomeForgotten | Refusal::DeadlineTooFar { .. }) {
             return refusal.into();
         }
         let retry = if refusal.is_retryable() { Retry::SignAgain } else { Retry::No };

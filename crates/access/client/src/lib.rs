@@ -63,6 +63,7 @@ mod trader;
 mod unsent;
 mod versions;
 mod whereabouts;
+mod words;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -100,6 +101,7 @@ pub use whereabouts::{
     InFlight, LienWhereabouts, PayoutInFlight, Whereabouts, whereabouts, whereabouts_of,
     whereabouts_on,
 };
+pub use words::describe;
 
 /// A hash map whose order is the same in every run, as the simulator needs. No server picks its keys.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wire::*;
 
 use crate::clock::Called;
-use crate::{AccountFollower, Client, Error, Result, Signer};
+use crate::{AccountFollower, Client, Error, Ledger, Result, Signer};
 
 /// A key and a client. Each method returns once its command has committed.
 #[derive(Clone)]
@@ -34,6 +34,37 @@ pub(crate) const UNEXPECTED: Error = Error::Protocol { expected: "the result of 
 pub struct Released {
     pub amount: Amount,
     pub seizures: Vec<Seizure>,
+}
+
+impl Client {
+    /// The ledger that an action belongs on. For a release that is the venue.
+    pub async fn ledger_for(&self, action: &Action) -> Result<&Ledger> {
+        Ok(match *action.inner() {
+            Action::Mint { asset, .. }
+            | Action::Transfer { asset, .. }
+            | Action::Lock { asset, .. }
+            | Action::FundPool { asset, .. }
+            | Action::Redeem { asset, .. }
+            | Action::Cover { asset, .. }
+            | Action::ApproveKeeper { asset, .. }
+            | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
+            | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
+                self.home_of(asset).await?
+            }
+            Action::TopUp { lien, .. }
+            | Action::Extend { lien, .. }
+            | Action::MoveCollateral { lien, .. }
+            | Action::FundSubAccount {
+                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
+                ..
+            }
+            | Action::Keep {
+                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
+                ..
+            } => self.ledger(lien.ledger)?,
+            _ => self.venue(),
+        })
+    }
 }
 
 impl Trader {
@@ -69,31 +100,7 @@ impl Trader {
     /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
     pub async fn execute(&self, action: Action) -> Result<Done> {
         let called = self.called.unwrap_or_else(|| Called::now(self.client.venue().host()));
-        let ledger = match *action.inner() {
-            Action::Mint { asset, .. }
-            | Action::Transfer { asset, .. }
-            | Action::Lock { asset, .. }
-            | Action::FundPool { asset, .. }
-            | Action::Redeem { asset, .. }
-            | Action::Cover { asset, .. }
-            | Action::ApproveKeeper { asset, .. }
-            | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
-            | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
-                self.client.home_of(asset).await?
-            }
-            Action::TopUp { lien, .. }
-            | Action::Extend { lien, .. }
-            | Action::MoveCollateral { lien, .. }
-            | Action::FundSubAccount {
-                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
-                ..
-            }
-            | Action::Keep {
-                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
-                ..
-            } => self.client.ledger(lien.ledger)?,
-            _ => self.client.venue(),
-        };
+        let ledger = self.client.ledger_for(&action).await?;
         ledger.execute_as_of(called, &*self.key, self.addressed(action)).await
     }
 

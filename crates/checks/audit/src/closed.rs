@@ -50,9 +50,12 @@ impl Closed {
             let is_old =
                 request.named_term().is_some_and(|it| Restore::is_between(it, record.term));
             let may_run = !is_old || self.old_deadlines == Stamp(0) || may_run(action, done, false);
+            let restored = self.old_deadlines.0.checked_sub(DEADLINE_MAX.0).map(Stamp);
+            let was_saved_before =
+                restored.is_some() && signed.command.is_saved() && request.misses_restore(restored);
             require!(
                 out,
-                may_run,
+                may_run && !was_saved_before,
                 RanLate,
                 "request {request} of {signer} ran after a later restore"
             );

@@ -132,8 +132,18 @@ impl Commands {
     ) -> bool {
         use Refusal::*;
         let Command { request, signer, deadline, .. } = command;
-        let group = self.groups.entry(deadline.0 / GROUP.0).or_default();
         let (asked, told) = (Fingerprint::of(command), Fingerprint::of(receipt));
+        // Any stranger can get these, and they would be kept for a day. No client takes one for an answer.
+        if command.is_saved()
+            && matches!(receipt.outcome, Err(OutcomeForgotten | DeadlineTooFar { .. }))
+            && self
+                .groups
+                .get(&(deadline.0 / GROUP.0))
+                .is_none_or(|it| !it.decided.contains_key(&asked))
+        {
+            return false;
+        }
+        let group = self.groups.entry(deadline.0 / GROUP.0).or_default();
         group.closed = None;
         let first = group.decided.get(&asked).copied();
         let consistent = match &receipt.outcome {
@@ -174,6 +184,10 @@ impl Commands {
         if here {
             let in_time = late == Span(0) || receipt.outcome.is_err();
             require!(out, in_time, RanLate, "request {request} of {signer} ran {late} too late");
+            let is_early =
+                command.is_saved() && *deadline > record.block.stamp.after(SAVED_DEADLINE_MAX);
+            let in_time = !is_early || receipt.outcome.is_err();
+            require!(out, in_time, RanLate, "request {request} of {signer} ran over a day early");
             let may_run =
                 receipt.outcome.is_err() || !self.is_revoked(command, record.block.version);
             require!(out, may_run, RanLate, "request {request} of {signer} ran once revoked");

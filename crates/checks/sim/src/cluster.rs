@@ -119,6 +119,9 @@ impl Cluster {
         if setup.has_upgrade() {
             cluster.add_actor("activators", Job::User, actors::activators);
         }
+        if setup.seed.is_multiple_of(3) {
+            cluster.add_actor("treasurer", Job::User, actors::treasurer);
+        }
         cluster.add_feed_servers();
         cluster.add_actor("readers", Job::User, actors::readers);
         cluster.add_actor("verifier", Job::User, actors::verifier);

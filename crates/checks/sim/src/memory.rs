@@ -85,6 +85,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.warm_traders(accounts);
     }
 
+    fn stake(&self, command: &wire::Command) -> u64 {
+        self.rules.stake(command)
+    }
+
     fn trader(&self, signer: &Key, account: Option<&Key>) -> Option<ledger::Trader> {
         self.rules.trader(signer, account)
     }

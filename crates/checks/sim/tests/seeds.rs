@@ -34,6 +34,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     assert!(summary.counts.contains_key("orders listed"));
     assert!(summary.counts.contains_key("moves of collateral"));
     assert!(summary.counts.contains_key("redemptions"));
+    assert!(summary.counts.contains_key("receipts of saved commands"));
     assert!(summary.counts["statements Backed"] >= 100, "{:#?}", summary.counts);
     assert!(summary.counts["attested batches"] >= 20, "{:#?}", summary.counts);
     for change in [

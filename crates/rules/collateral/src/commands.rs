@@ -45,7 +45,7 @@ impl Collateral {
     }
 
     fn act(&mut self, context: &mut Context, command: &Command) -> Outcome {
-        let (signer, by_deadline) = (command.signer, command.deadline.since(context.block.stamp));
+        let (signer, by_deadline) = (command.signer, command.time_left(context.block.stamp));
         match command.action {
             Action::Lock { asset, amount, life } => {
                 return self.lock(context, signer, signer, asset, amount, life);

@@ -118,6 +118,10 @@ impl Rules for Collateral {
         account.into_iter().chain([signer]).find_map(|owner| self.share_of(signer, owner))
     }
 
+    fn stake(&self, command: &Command) -> u64 {
+        self.stake_of(command)
+    }
+
     fn holders(&self) -> Vec<wire::Key> {
         self.funds.owners().chain(self.liens.owners()).collect()
     }

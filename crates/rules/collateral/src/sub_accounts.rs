@@ -108,7 +108,7 @@ impl Collateral {
         if moves.contains_key(&id.serial) || moves.len() >= MOVES_MAX {
             return Err(Refusal::Backlogged);
         }
-        let within = command.deadline.since(now.stamp);
+        let within = command.time_left(now.stamp);
         let deadline = self.check_release(context, &lien, amount, seize_max, within)?;
         Refusal::unless(
             context.peer(LedgerId::VENUE).is_some_and(|it| it.version >= Version::V4),

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
     Action, Command, DEADLINE_MAX, Deployment, DeploymentId, KeySet, LedgerId,
-    OPERATOR_DEADLINE_MAX, Operation, QUORUM, Refusal, Restore, Signed, Stamp,
+    OPERATOR_DEADLINE_MAX, Operation, QUORUM, Refusal, Restore, SAVED_DEADLINE_MAX, SAVED_SINCE,
+    Signed, Stamp, Version,
 };
 
 /// Who a ledger is, and who operates it.
@@ -26,7 +27,7 @@ impl Gate {
     }
 
     /// Checks everything but the signatures themselves, and whether the deadline has passed.
-    pub fn check(&self, signed: &Signed, now: Stamp) -> Result<(), Refusal> {
+    pub fn check(&self, signed: &Signed, now: Stamp, version: Version) -> Result<(), Refusal> {
         let command = &signed.command;
         if command.deployment != self.deployment {
             return Err(Refusal::WrongDeployment);
@@ -34,8 +35,11 @@ impl Gate {
         if command.ledger != self.ledger {
             return Err(Refusal::WrongLedger);
         }
-        let by_operators = command.action.operation().is_some();
-        let limit = if by_operators { OPERATOR_DEADLINE_MAX } else { DEADLINE_MAX };
+        let limit = match command.action.operation() {
+            Some(_) => OPERATOR_DEADLINE_MAX,
+            None if version >= SAVED_SINCE && command.is_saved() => SAVED_DEADLINE_MAX,
+            None => DEADLINE_MAX,
+        };
         if command.deadline > now.after(limit) {
             return Err(Refusal::DeadlineTooFar { limit });
         }
@@ -50,7 +54,7 @@ impl Gate {
         restores: &[Restore],
         now: Stamp,
     ) -> Result<(), Refusal> {
-        self.check(signed, now)?;
+        self.check(signed, now, Version::CURRENT)?;
         self.check_quorum(signed)?;
         if signed.command.deadline < now {
             return Err(Refusal::DeadlinePassed);

@@ -8,10 +8,11 @@ use link::{Link, Received, Unsigned};
 use runner::Runner;
 use table::Listed;
 use wire::{
-    Action, AddedLedger, Basis, BlockInfo, Bound, Change, Command, CommandId, Delivery, Deployment,
-    Done, Downtime, Effects, Event, Height, Key, KeySet, LedgerId, LedgerView, LinkView, Message,
-    Operation, Outcome, Payload, Protocol, Query, REVOCATIONS_MAX, Receipt, Refusal, ReplicaInfo,
-    Restore, Revocation, Span, Stamp, Verified, Version, Versions, View, latest_keys,
+    Action, AddedLedger, Basis, BlockInfo, Bound, Change, Command, CommandId, DEADLINE_MAX,
+    Delivery, Deployment, Done, Downtime, Effects, Event, Height, Key, KeySet, LedgerId,
+    LedgerView, LinkView, Message, Operation, Outcome, Payload, Protocol, Query, REVOCATIONS_MAX,
+    Receipt, Refusal, ReplicaInfo, Restore, Revocation, SAVED_SINCE, Span, Stamp, Verified,
+    Version, Versions, View, latest_keys,
 };
 
 use crate::backlog::Backlog;
@@ -23,6 +24,7 @@ use crate::reading::Reading;
 use crate::receipts::{Found, Receipts, Seen};
 use crate::revoked::{Overtaken, Revoked};
 use crate::rules::{Context, Peer, Rules, Uncounted, Work};
+use crate::saved::Slots;
 use crate::sending::Sender;
 use crate::sessions::Sessions;
 use crate::tickers::tickers;
@@ -67,9 +69,10 @@ pub struct Ledger<R> {
     revoked: Revoked,
     /// It is stored from version 5 on.
     overtaken: Overtaken,
-    /// These three are stored from version 6 on.
+    /// These four are stored from version 6 on.
     pub(crate) closed: bool,
     sessions: Sessions,
+    slots: Slots,
     /// The stamp of the last block of that version that raised the height.
     pub(crate) raised_at: Stamp,
 }
@@ -97,6 +100,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             overtaken,
             closed,
             sessions,
+            slots,
             raised_at,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
@@ -111,7 +115,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             overtaken.serialize(writer)?;
         }
         if *version >= Version::V6 {
-            (closed, sessions, raised_at).serialize(writer)?;
+            (closed, sessions, slots, raised_at).serialize(writer)?;
             links.iter().try_for_each(|link| link.accepted().serialize(writer))?;
         }
         Ok(())
@@ -137,7 +141,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             true => Overtaken::deserialize_reader(reader)?,
             false => Overtaken::default(),
         };
-        let (closed, sessions, raised_at) = match version >= Version::V6 {
+        let (closed, sessions, slots, raised_at) = match version >= Version::V6 {
             true => BorshDeserialize::deserialize_reader(reader)?,
             false => Default::default(),
         };
@@ -166,6 +170,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             overtaken,
             closed,
             sessions,
+            slots,
             raised_at,
         })
     }
@@ -222,6 +227,7 @@ impl<R: Rules> Ledger<R> {
             overtaken: Overtaken::default(),
             closed: false,
             sessions: Sessions::default(),
+            slots: Slots::default(),
             raised_at: Stamp(0),
         })
     }
@@ -259,14 +265,19 @@ impl<R: Rules> Ledger<R> {
         if self.version >= Version::V6 {
             // Cuts know a table by its place. So these move no fixed table, and no added one moves these.
             let place = tables.iter().position(|it| it.is_added).unwrap_or(tables.len());
-            tables.splice(place..place, self.sessions.listed());
+            tables.splice(
+                place..place,
+                self.sessions.listed().into_iter().chain(self.slots.listed()),
+            );
         }
         tables
     }
 
     pub(crate) fn reindex(&mut self) -> io::Result<()> {
         thread::scope(|scope| {
-            let receipts = scope.spawn(|| self.receipts.reindex().and(self.sessions.reindex()));
+            let receipts = scope.spawn(|| {
+                self.receipts.reindex().and(self.sessions.reindex()).and(self.slots.reindex())
+            });
             self.rules.reindex().and(receipts.join().expect("indexing never panics"))
         })
     }
@@ -297,6 +308,7 @@ impl<R: Rules> Ledger<R> {
             overtaken: Overtaken::default(),
             closed: false,
             sessions: Sessions::default(),
+            slots: Slots::default(),
             raised_at: Stamp(0),
         })
     }
@@ -516,7 +528,8 @@ impl<R: Rules> Ledger<R> {
             Query::Outcome { ref command } => {
                 let BlockInfo { number: block, stamp, .. } = self.last;
                 let too_late = |why| {
-                    let outcome = Err(self.allow_for_lost_blocks(why, command.deadline));
+                    let outcome =
+                        Err(self.allow_for_lost_blocks(why, (command.request, command.deadline)));
                     Receipt { block, stamp, outcome }
                 };
                 let receipt = self.receipts.recall(command, stamp);
@@ -586,7 +599,7 @@ impl<R: Rules> Ledger<R> {
     fn can_never_run(&self, order: &CommandId) -> bool {
         let is_barred = match order.deadline < self.last.stamp {
             true => {
-                self.allow_for_lost_blocks(Refusal::DeadlinePassed, order.deadline)
+                self.allow_for_lost_blocks(Refusal::DeadlinePassed, (order.request, order.deadline))
                     == Refusal::DeadlinePassed
             }
             false => {
@@ -680,6 +693,7 @@ impl<R: Rules> Ledger<R> {
         );
         self.revoked.advance(self.last.stamp);
         self.overtaken.advance(self.last.stamp);
+        self.slots.advance(self.last.stamp, block.commands.len());
         self.receipts.warm(block.commands.iter().flatten());
         if self.has_sessions() {
             self.sessions.warm(block.commands.iter().flatten().map(Verified::command));
@@ -705,15 +719,21 @@ impl<R: Rules> Ledger<R> {
     ) -> Result<Verdict, Refusal> {
         let command = command.as_ref().map_err(Refusal::clone)?;
         command.require_genuine(attesters)?;
-        self.gate.check(command.signed(), self.last.stamp)?;
+        self.gate.check(command.signed(), self.last.stamp, self.version)?;
         self.version.require_known(&command.command().action)?;
-        let found = self.receipts.find(command, &self.last, self.version);
-        let request = match found
-            .map_err(|why| self.allow_for_lost_blocks(why, command.command().deadline))?
+        if self.version >= SAVED_SINCE
+            && command.command().is_saved()
+            && !self.receipts.has(command)
         {
-            Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
-            Found::Unseen(request) => request,
-        };
+            self.admit_saved(command.command(), context)?;
+        }
+        let Command { request, deadline, .. } = *command.command();
+        let found = self.receipts.find(command, &self.last, self.version);
+        let request =
+            match found.map_err(|why| self.allow_for_lost_blocks(why, (request, deadline)))? {
+                Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
+                Found::Unseen(request) => request,
+            };
         self.require_no_restore_since(command.command())?;
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
@@ -762,6 +782,20 @@ impl<R: Rules> Ledger<R> {
             context.events.insert(first_event, Event::Operated { operation });
         }
         Ok(Verdict::Operated(result.map(|()| Done::Accepted)))
+    }
+
+    /// Neither refusal is remembered. One that finds no slot can still run later, at worst in its last minute.
+    fn admit_saved(&mut self, command: &Command, context: &Context) -> Result<(), Refusal> {
+        if self.was_saved_before_restore(command.request) {
+            return Err(Refusal::OutcomeForgotten);
+        }
+        // In a version's first block, some replicas have converted the rules' state and others have not.
+        let stake = if context.upgraded_from.is_some() { 0 } else { self.rules.stake(command) };
+        let is_due = command.deadline <= self.last.stamp.after(DEADLINE_MAX);
+        match is_due || self.slots.take(command, stake) {
+            true => Ok(()),
+            false => Err(Refusal::DeadlineTooFar { limit: DEADLINE_MAX }),
+        }
     }
 
     fn revoke(&mut self, signer: Key, orders: &[Revocation]) -> Outcome {

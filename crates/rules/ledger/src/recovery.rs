@@ -2,8 +2,8 @@
 
 use link::Link;
 use wire::{
-    Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, Restore,
-    Setting, Stamp, Version,
+    Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, RequestId,
+    Restore, SAVED_SINCE, Setting, Stamp, Version,
 };
 
 use crate::ledger::Ledger;
@@ -40,13 +40,23 @@ impl<R: Rules> Ledger<R> {
 
     /// A command that is too late may have run in blocks that a restore lost, and reached another
     /// ledger from there.
-    pub(crate) fn allow_for_lost_blocks(&self, refusal: Refusal, deadline: Stamp) -> Refusal {
+    pub(crate) fn allow_for_lost_blocks(
+        &self,
+        refusal: Refusal,
+        (request, deadline): (RequestId, Stamp),
+    ) -> Refusal {
         let may_have_run = self.version.has(Change::RestoreForgetsOutcomes)
-            && self.restores.last().is_some_and(|it| deadline < it.stamp);
+            && self.restores.last().is_some_and(|it| deadline < it.stamp)
+            || self.was_saved_before_restore(request);
         match refusal {
             Refusal::DeadlinePassed if may_have_run => Refusal::OutcomeForgotten,
             refusal => refusal,
         }
+    }
+
+    pub(crate) fn was_saved_before_restore(&self, request: RequestId) -> bool {
+        self.version >= SAVED_SINCE
+            && request.misses_restore(self.restores.last().map(|it| it.stamp))
     }
 
     pub(crate) fn suspend(&mut self, context: &mut Context, peer: LedgerId) -> Result<(), Refusal> {

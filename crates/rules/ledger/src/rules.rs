@@ -78,9 +78,15 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
     }
 
     /// The open account that `signer` may trade for, which is its own unless it names one. The leader
-    /// shares its turns by this, and no result depends on it.
+    /// shares its turns by this, and only a [stake](Self::stake) may depend on it.
     fn trader(&self, _signer: &wire::Key, _account: Option<&wire::Key>) -> Option<Trader> {
         None
+    }
+
+    /// What the signer of a saved command has here, in any unit, or zero for a stranger. It decides whether
+    /// the command gets a slot, so it must depend on the state alone.
+    fn stake(&self, _command: &Command) -> u64 {
+        0
     }
 
     /// Starts fetching from memory what [`trader`](Self::trader) reads of these accounts.

@@ -109,6 +109,13 @@ impl Rules for Venue {
         self.family_trader(signer, account).or_else(|| self.lone_trader(signer, account))
     }
 
+    /// One more than the whole dollars of the account's credit and cash.
+    fn stake(&self, Command { signer, action, .. }: &Command) -> u64 {
+        let dollars = |it: ledger::Trader| u64::try_from(it.credit.0 / wire::MICRO + 1);
+        let trader = self.trader(signer, Some(action.account(signer)));
+        trader.map_or(0, |it| dollars(it).unwrap_or(u64::MAX))
+    }
+
     fn warm_traders(&self, keys: &[Key]) {
         let accounts = &self.traders.accounts;
         accounts.guess_all(keys).into_iter().for_each(|id| accounts.warm_row(id));

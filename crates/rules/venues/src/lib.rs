@@ -154,6 +154,10 @@ impl Rules for Versioned {
         }
     }
 
+    fn stake(&self, command: &Command) -> u64 {
+        if let Self::V6(it) = self { it.stake(command) } else { 0 }
+    }
+
     fn warm_traders(&self, keys: &[Key]) {
         match self {
             Self::V6(venue) => venue.warm_traders(keys),

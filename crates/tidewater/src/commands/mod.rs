@@ -81,6 +81,7 @@ commands! {
     Deposit(trader::tokens::Deposit),
     Withdraw(trader::tokens::Withdraw),
     Redeem(trader::gate::Redeem),
+    Saved(trader::saved::Saved),
     Agent(trader::keys::Agent),
     SubAccount(trader::sub_accounts::SubAccount),
     Statement(trader::history::Statement),

@@ -261,6 +261,13 @@ impl Ledger {
             | Err(Failure { refusal: Some(Refusal::OutcomeForgotten), .. }) => {
                 Refusal::OutcomeForgotten.to_string()
             }
+            Ok(Response::Receipt(Receipt { outcome: Err(Refusal::DeadlineTooFar { .. }), .. }))
+                if signed.command.is_saved() =>
+            {
+                "its signer has no slot for a saved command, so it has not run yet; submit it again \
+                 later, at worst in its last minute"
+                    .to_owned()
+            }
             Ok(Response::Receipt(receipt)) => {
                 unsent.forget(&signed.command);
                 return if receipt.is_of_shed() {

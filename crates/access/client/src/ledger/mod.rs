@@ -7,6 +7,7 @@ mod numbers;
 mod outcomes;
 mod progress;
 mod reports;
+mod saved;
 mod sessions;
 mod signed;
 mod signers;

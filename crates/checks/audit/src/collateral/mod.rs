@@ -374,7 +374,7 @@ impl Collateral {
     }
 
     fn deadline_of(&self, command: &Command, within: Option<Span>) -> Height {
-        let within = within.unwrap_or(command.deadline.since(self.changed.stamp));
+        let within = within.unwrap_or(command.deadline.since(self.changed.stamp).min(DEADLINE_MAX));
         self.height.plus(self.protocol.heights_ceil(within))
     }
 

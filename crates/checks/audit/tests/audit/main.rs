@@ -26,6 +26,7 @@ mod repaired_money;
 mod repairs;
 mod reports;
 mod saved;
+mod saved_commands;
 mod seals;
 mod stops;
 mod story;

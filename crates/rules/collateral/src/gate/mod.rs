@@ -120,6 +120,10 @@ impl Gate {
         self.books.entry(asset).or_default()
     }
 
+    pub(crate) fn has_signer(&self, key: &Key) -> bool {
+        self.terms.signers.contains(key)
+    }
+
     /// A restore may have put replaced signers back, so none counts until the operators say so.
     fn require_signer(&self, signer: Key) -> Result<(), Refusal> {
         match self.progress.phase {

@@ -6,5 +6,6 @@ mod liens;
 mod limits;
 mod meddling;
 mod overtime;
+mod saved;
 mod sub_accounts;
 mod world;

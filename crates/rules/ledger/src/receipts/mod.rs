@@ -160,6 +160,11 @@ impl Receipts {
         }
     }
 
+    /// Whether this very command has been seen.
+    pub fn has(&self, command: &Verified) -> bool {
+        self.look_up(half(command.request())).is_some_and(|it| it.command == half(command.digest()))
+    }
+
     /// Between blocks: the receipt of a command, or why it can no longer get one. It is `None` if the
     /// command may still run, or a state that was just loaded cannot say yet.
     pub fn recall(&self, id: &CommandId, now: Stamp) -> Option<Result<Receipt, Refusal>> {

@@ -69,7 +69,10 @@ impl Activation {
     /// [`take_due`](Self::take_due).
     pub fn admit(&mut self, ready: Ready) -> Option<Ready> {
         let command = ready.command.command();
-        let Err(too_new) = self.version.require_known(&command.action) else { return Some(ready) };
+        let saved = if command.is_saved() { self.version.require_saved_commands() } else { Ok(()) };
+        let Err(too_new) = self.version.require_known(&command.action).and(saved) else {
+            return Some(ready);
+        };
         let active = self.version.number();
         match command.action.operation() {
             Some(Operation::Activate { version }) if version.number() != active + 1 => {

@@ -189,7 +189,9 @@ pub async fn read_gate(ledger: &Ledger) -> Outcome<Box<GateView>> {
     ledger.gate_if_any().await?.ok_or_else(none)
 }
 
-fn read_json<T: serde::de::DeserializeOwned + serde::Serialize>(path: &PathBuf) -> Outcome<T> {
+pub(super) fn read_json<T: serde::de::DeserializeOwned + serde::Serialize>(
+    path: &PathBuf,
+) -> Outcome<T> {
     let bad = |cause: String| Failure::bad_input("invalid", format!("{}: {cause}", path.display()));
     let source: Box<dyn Read> = match path.to_str() {
         Some("-") => Box::new(std::io::stdin()),

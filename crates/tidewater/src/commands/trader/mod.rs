@@ -20,6 +20,8 @@ pub mod orders;
 pub mod past;
 pub mod preferences;
 mod preview;
+pub mod saved;
+mod saved_actions;
 mod show;
 mod stuck;
 pub mod sub_accounts;

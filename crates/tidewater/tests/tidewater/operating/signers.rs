@@ -8,6 +8,7 @@ use fixtures::Outside;
 use frost_ed25519 as frost;
 use rand_core::OsRng;
 
+use super::disasters::{back_up, destroy_disks, restore_and_start};
 use super::*;
 
 const ADDRESS: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
@@ -163,4 +164,63 @@ async fn any_two_of_three_holders_of_a_frost_key_sign_and_one_does_not() {
     assert_eq!(redeem(&[1]).await.unwrap_err().code(), "signer_failed");
     assert_eq!(unpaid(&rig).await, Amount::whole(300));
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_saved_withdrawal_is_signed_elsewhere_and_runs_once_even_across_a_restore() {
+    let rig = Rig::steady(|_| {}).await;
+    let (shell, secret) = (&rig.shell, SecretKey::from_phrase("fund"));
+    let fund = secret.public();
+    install_openssl(shell, "pkcs11", fund, &secret);
+    deposit_for(&rig, fund).await;
+    let variables = [("FUND", fund.to_string()), ("ADDRESS", ADDRESS.into())];
+    let mut steps = manual("Save a command, and sign it elsewhere");
+    run(shell, steps.next(), &variables).await;
+    assert!(shell.fails("saved submit pay.json", 2, "invalid").await.contains("not signed"));
+    let shown = run(shell, steps.next(), &variables).await;
+    let words =
+        format!("Withdraw free funds\n  Asset: SALT (asset 0)\n  Amount: 250\n  To: \"{ADDRESS}\"");
+    assert!(shown.starts_with(&words) && shown.ends_with("It is signed.\n"), "{shown}");
+    let submit = steps.next();
+    assert_eq!(run(shell, submit, &[]).await, run(shell, submit, &[]).await);
+    assert_eq!(unpaid(&rig).await, Amount::whole(250));
+    assert!(shell.text("saved show pkcs11.in").await.starts_with(&words));
+
+    let edit = |from: &str, to: &str, old: &str, new: &str| {
+        let text = fs::read_to_string(shell.path().join(from)).unwrap();
+        assert!(text.contains(old), "{text}");
+        fs::write(shell.path().join(to), text.replace(old, new)).unwrap();
+    };
+    shell.text(&format!("saved new lost.json --by {fund} lock SALT 100")).await;
+    edit("pay.json", "larger.json", "\"250\"", "\"950\"");
+    edit("lost.json", "labelled.json", "\"amount\"", "\"note\": \"harmless\", \"amount\"");
+    edit("lost.json", "distant.json", "\"deadline\": ", "\"deadline\": 1");
+    edit("lost.json", "plain.json", "73617665643a", "000000000000");
+    for file in ["larger", "labelled", "distant", "plain"] {
+        shell.fails(&format!("saved sign {file}.json --signer ./pkcs11"), 2, "invalid").await;
+    }
+    shell.text("keys new").await;
+    shell.fails("saved sign lost.json", 1, "signer_failed").await;
+    shell.text("saved new poor.json lock SALT 100").await;
+    shell.text("saved sign poor.json").await;
+    assert!(shell.fails("saved submit poor.json", 4, "outcome_unknown").await.contains("no slot"));
+
+    shell.text(&format!("saved new regret.json --by {fund} redeem SALT 500 --to thief")).await;
+    shell.text("saved sign regret.json --signer ./pkcs11").await;
+    let taking_back =
+        manual("Take back a signed command").next().replace("pay.json", "regret.json");
+    run(shell, &taking_back, &variables).await;
+    shell.fails("saved submit regret.json", 1, "request_reused").await;
+
+    back_up(&rig, SALTMARSH).await;
+    shell.text("saved sign lost.json --signer ./pkcs11").await;
+    shell.text("saved submit lost.json").await;
+    destroy_disks(&rig, SALTMARSH);
+    restore_and_start(&rig, SALTMARSH).await;
+    let home = rig.ledger(SALTMARSH);
+    becomes(true, async || home.reopening().await.is_ok_and(|it| it.value.is_some())).await;
+    let said = shell.fails("saved submit lost.json", 4, "outcome_unknown").await;
+    assert!(said.contains("has been restored since"), "{said}");
+    assert!(shell.text("saved submit pay.json").await.ends_with("It is redemption 1."));
+    assert_eq!(home.holdings(fund).await.unwrap().value.liens, []);
 }
