@@ -85,7 +85,7 @@ def test_a_saved_command_is_signed_elsewhere_and_runs_once(cluster, tmp_path, tr
     key, file = SecretKey.generate(), tmp_path / "pay.json"
     clerk = cluster.client(account=key.address, trusts_gateway=trusts_gateway)
     salt, to = clerk.asset("SALT"), SecretKey.generate().public
-    payment = {"type": "transfer", "asset": salt.id, "to": to, "amount": 30}
+    payment = {"type": "transfer", "asset": salt.id, "to": to, "amount": "30"}
     command = clerk.draft(salt.ledger, payment)
     file.write_text(json.dumps(command))
     names = tomllib.loads((cluster.folder / "deployment.toml").read_text())

@@ -13,7 +13,7 @@ fn revoking() -> Action {
 
 /// Has the last block that holds `signed` accept it.
 fn accept(tape: &mut Tape, signed: &Signed) {
-    let record = tape.of(VENUE).filter(|it| it.block.commands.contains(signed)).last().unwrap();
+    let record = tape.of(VENUE).rfind(|it| it.block.commands.contains(signed)).unwrap();
     let place = record.block.commands.iter().position(|it| it == signed).unwrap();
     let (block, stamp) = (record.number, record.block.stamp);
     record.effects.receipts[place] = Receipt { block, stamp, outcome: Ok(Done::Accepted) };

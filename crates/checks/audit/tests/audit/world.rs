@@ -409,6 +409,14 @@ fn commit<R: Rules>(solo: &mut Solo<R>, block: Block, moment: &mut Moment, tape:
     let effects = solo.commit_block(block.clone());
     let BlockInfo { number, term, .. } = solo.now;
     for (signed, receipt) in block.commands.iter().zip(&effects.receipts) {
+        // A client takes these for unknown outcomes.
+        let is_open = matches!(
+            receipt.outcome,
+            Err(Refusal::OutcomeForgotten | Refusal::DeadlineTooFar { .. })
+        );
+        if is_open && signed.command.is_saved() {
+            continue;
+        }
         tape.told.push(Observation::acknowledged(&signed.command, Moment(moment.0 + 1), receipt));
     }
     moment.0 += 2;
