@@ -174,3 +174,20 @@ async fn activation_waits_until_every_replica_has_converted_its_state() {
     // Nothing waits for an observer, so it converts only as it executes the activation.
     assert_eq!((PREPARED.get(), UNPREPARED.get()), (2 * KEYS, group.observers.len()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_command_stays_out_of_the_log_until_version_6() {
+    let mut group = released(1, HOME).await;
+    install(&mut group, 0..KEYS, Version::V6).await;
+    let (signer, action) =
+        (alice().public(), Action::Cover { asset: AssetId(0), amount: Amount(1) });
+    let draft = group.client.draft_saved(signer, action, DEADLINE_MAX).await;
+    assert_eq!(draft.unwrap_err().code(), "not_activated");
+
+    let command = group.sign(&alice(), add(signer, 7)).await.command;
+    let near = Command { request: command.request.saved_after(None), ..command };
+    let far = Command { deadline: near.deadline.after(Span::hours(1)), ..near.clone() };
+    assert!(near.is_saved());
+    assert_refused(&group, &near.sign(&alice()), "version 6").await;
+    assert_refused(&group, &far.sign(&alice()), "cannot run yet").await;
+}
