@@ -146,6 +146,7 @@ fn clocks_that_go_back_hide_no_expiry_and_end_no_long_lien() {
 #[test]
 fn the_histories_that_once_failed_pass() {
     for (mix, seed) in [
+        (&POWER_CUTS, 459),
         (&POWER_CUTS, 1778),
         (&POWER_CUTS, 2098),
         (&COLLAPSES, 124),

@@ -26,6 +26,8 @@ pub struct TruePrices {
     sales: BTreeMap<(Key, AssetId), Sale>,
     /// For how many blocks each owner has had a lapsed claim that a reported fall calls for.
     unheld_for: BTreeMap<(Key, AssetId), u32>,
+    /// The liens in their last window, but for those that a grace has kept from being sealed since it began.
+    ending: BTreeSet<LienId>,
 }
 
 /// What an owner has given of an asset while its price was in doubt, and has got for that.
@@ -177,7 +179,7 @@ impl TruePrices {
         }
         self.follow_seizures(change, key)?;
         self.sales_are_fair(change, key)?;
-        self.holds_follow_reports(after, key, window)?;
+        self.holds_follow_reports(scene, key, window)?;
         self.costs_the_fund_no_more(after, key)
     }
 
@@ -267,8 +269,16 @@ impl TruePrices {
     }
 
     /// No lapsed claim waits to go home while a reported fall leaves confirmed seizures short of units.
-    fn holds_follow_reports(&mut self, books: &Books, key: Key, window: u64) -> Verdict {
+    fn holds_follow_reports(&mut self, scene: &Scene, key: Key, window: u64) -> Verdict {
+        let books = scene.change.after;
         let account = &books.accounts[&key];
+        for claim in &account.claims {
+            if books.heights_left(claim) > window {
+                self.ending.remove(&claim.lien);
+            } else if !scene.graces.contains(&claim.lien.ledger) {
+                self.ending.insert(claim.lien);
+            }
+        }
         for &asset in self.now.keys() {
             let each = reported(books, asset) * after_fee(books, asset);
             let own = books.held.iter().filter(|it| (it.account, it.asset) == (key, asset));
@@ -282,7 +292,7 @@ impl TruePrices {
                 && account
                     .claims
                     .iter()
-                    .any(|it| it.asset == asset && books.heights_left(it) <= window);
+                    .any(|it| it.asset == asset && self.ending.contains(&it.lien));
             let blocks = self.unheld_for.remove(&(key, asset)).unwrap_or_default() + 1;
             self.unheld_for.extend(is_due.then_some(((key, asset), blocks)));
             if blocks > UNHELD_BLOCKS_MAX {
