@@ -480,8 +480,10 @@ impl<R: Rules> Ledger<R> {
             Downtime::Estimated if block.version.min(Version::V3) > self.version && !restored => {
                 Downtime::Measured
             }
-            // No block comes before the first, so there was no outage.
-            Downtime::Estimated if self.last.number == 0 && self.version >= Version::V6 => {
+            // No block comes before the first, so there was no outage, unless a restore has lost some.
+            Downtime::Estimated
+                if self.last.number == 0 && self.version >= Version::V6 && !restored =>
+            {
                 Downtime::Measured
             }
             downtime => downtime,

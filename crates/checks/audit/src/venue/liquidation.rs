@@ -220,7 +220,11 @@ impl Venue {
             false => now.is_deep_in_breach(book, book.rounding()),
         };
         if !may_be_lapse && !book.is_uncertain() {
+            // Unconfirmed cash from a sealed claim stands in for that claim's used credit.
+            let rests_on_seal =
+                now.has_lapsed_claim(book) && self.sealed_cash(book, Lean::Maybe) > ZERO;
             let waits = matches!(kind, FillKind::Takeover | FillKind::Deleverage)
+                && !rests_on_seal
                 && self.accounts.len() <= CROWD
                 && !is_deep();
             require!(out, !waits, FalseBreach, "{account} was closed without waiting for the book");

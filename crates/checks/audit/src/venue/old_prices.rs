@@ -41,6 +41,13 @@ impl Venue {
             let old = if self.doubts.of(of) == Some(Doubt::Old) { old } else { Some(none) };
             return self.old_prices.each.extend(old.map(|it| (of, it)));
         }
+        // A price that may have waited through a halt goes on waiting once its market reopens.
+        let may_still_wait = doubt == Some(Doubt::Old)
+            && self.doubts.of(of) == Some(Doubt::Halted)
+            && self.old_prices.each.get(&of).is_none_or(|it| it.medians.is_some());
+        if may_still_wait {
+            return;
+        }
         self.old_prices.each.remove(&of);
         let price = match of {
             Priced::Market { market } => self.world.scene.mark(market),

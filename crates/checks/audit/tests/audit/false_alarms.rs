@@ -364,3 +364,25 @@ fn a_wait_for_old_prices_counts_from_a_market_that_is_halted_or_delisted_meanwhi
         assert_eq!(world.tape.audit().violations, []);
     }
 }
+
+#[test]
+fn a_price_that_waited_through_a_halt_comes_into_force_after_the_reopening() {
+    let set = |status| Operation::SetMarketStatus { market: MARKET, status };
+    let mut world = World::found(Span::hours(1));
+    world.pass(2);
+    world.reporting = false;
+    world.pass(30);
+    (world.reporting, world.unreported) = (true, vec![DOLLARS, COINS]);
+    world.marks[0] = Price::whole(101);
+    world.pass(2);
+    world.operate(VENUE, set(MarketStatus::Halted)).unwrap();
+    world.reporting = false;
+    let mut terms = world.tape.deployment.venue.clone();
+    terms.reporters = vec![trader("another reporter").public()];
+    world.operate(VENUE, Operation::SetTerms { terms }).unwrap();
+    world.operate(VENUE, set(MarketStatus::Open)).unwrap();
+    world.pass(30);
+    let Ok(View::Listings(listings)) = world.venue.query(&Query::Listings) else { panic!() };
+    assert_eq!(listings.markets[0].mark, Some(Price::whole(101)));
+    assert_eq!(world.tape.audit().violations, []);
+}

@@ -150,6 +150,7 @@ fn the_histories_that_once_failed_pass() {
         (&POWER_CUTS, 1778),
         (&POWER_CUTS, 2098),
         (&COLLAPSES, 124),
+        (&COLLAPSES, 655),
         (&history::UNSURE, 160),
         (&history::LATE_FALLS, 75),
         (&CRASHES, 49),

@@ -147,3 +147,18 @@ fn a_power_cut_late_in_an_earlier_grace_still_leaves_half_a_window() {
     wait(&mut world, 899);
     assert_eq!(claim_and_positions(&world), (true, 1));
 }
+
+#[test]
+fn a_backup_from_before_the_first_block_takes_no_report_from_before_its_restore() {
+    let deployment = Deployment { founding_version: Some(Version::V6), ..terms(1) };
+    let mut venue = fixtures::Solo::<tidewater_venues::Versioned>::found(&deployment, VENUE);
+    let backup = venue.clone();
+    assert_eq!(backup.ledger.last().number, 0);
+    venue.commit(vec![], vec![]);
+    let assets = vec![AssetPrice { asset: SALT, price: Price::whole(1) }];
+    let report = Action::Report { markets: vec![], assets };
+    let report = venue.sign(&fixtures::key("reporter", VENUE, 0), report);
+    venue.restore(&backup);
+    let block = Block { downtime: Downtime::Estimated, ..venue.block(vec![], vec![report]) };
+    assert_eq!(code(venue.commit_block(block).receipts.remove(0).outcome), "prices_stale");
+}
