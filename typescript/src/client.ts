@@ -5,9 +5,10 @@ import { Refused } from "./errors.js";
 import { Feed, type FeedListener } from "./feeds.js";
 import { fetchFile } from "./fingerprints.js";
 import { Gateways, body } from "./gateways.js";
-import { type SecretKey, publicKey } from "./keys.js";
+import { publicKey } from "./keys.js";
 import { type Read, Reads, VENUE } from "./reads.js";
 import type * as api from "./schema.js";
+import type { Signer } from "./signers.js";
 import { Sockets } from "./sockets.js";
 import { isParent, onBehalfOf } from "./sub-accounts.js";
 import { milliseconds } from "./time.js";
@@ -16,7 +17,7 @@ import { Whereabouts } from "./whereabouts.js";
 
 export interface Options extends CommandOptions {
   /** Signs commands. A reader needs none. */
-  key?: SecretKey;
+  key?: Signer;
   /** The key or address that an agent's or a keeper's `key` acts for, or a `subAccountKey`. */
   account?: string;
   /**
@@ -47,6 +48,7 @@ export class Client {
   readonly #whereabouts: Whereabouts;
   readonly #sockets: Sockets;
   readonly #commands: Commands;
+  readonly #signer: api.Key | undefined;
   readonly #owner: api.Key | undefined;
   /** The account that the key acts for, unless that is its own. */
   readonly #principal: api.Key | undefined;
@@ -65,6 +67,7 @@ export class Client {
     this.#whereabouts = new Whereabouts(gateways, reads);
     this.#sockets = new Sockets(gateways);
     this.#commands = new Commands(gateways, this.#sockets, this.#directory, reads, key, options);
+    this.#signer = key?.publicKey;
     this.#owner = account ?? key?.publicKey;
     this.#principal = account === key?.publicKey ? undefined : account;
     this.#child = key && account && isParent(key.publicKey, account) ? account : undefined;
@@ -220,6 +223,20 @@ export class Client {
   /** Makes a new command. Save the result first to be able to `resend` it after a crash. */
   async sign(ledger: api.LedgerId, action: api.Action): Promise<api.Signed> {
     return this.#commands.sign(ledger, this.#addressed(action));
+  }
+
+  /**
+   * An unsigned command that can be signed elsewhere, and given to `resend`, within `life`. It is for
+   * this client's key, or else its `account`. It runs at most once, and never after its ledger is restored.
+   */
+  async draft(ledger: api.LedgerId, action: api.Action, life = "24h"): Promise<api.Command> {
+    const signer = this.#signer;
+    return this.#commands.draft(
+      ledger,
+      signer ?? this.#account(),
+      signer ? this.#addressed(action) : action,
+      life,
+    );
   }
 
   /** Sends a signed command until it has a result. However often, it runs at most once. */
