@@ -195,6 +195,11 @@ impl Orders {
             Ok(_) | Err(client::Error::Refused(_)) => crowd.now.saturating_sub(due),
             Err(_) => NEVER,
         };
+        if due.subsec_nanos().wrapping_mul(2_654_435_761) >> 28 == 0 {
+            let origin = host::probe::ORIGIN.get();
+            let [due, cut, seen] = [due, crowd.cut, crowd.now].map(|it| origin + it.as_micros() as u64);
+            host::probe::log(&[9, due, cut, seen, origin]);
+        }
         let cancels = sent.iter().filter(|it| is_cancel(it)).count() as u64;
         for (what, times) in [(Wait::Cancel, cancels), (Wait::Order, count - cancels)] {
             if times > 0 {

@@ -176,6 +176,7 @@ impl<'a> Traffic<'a> {
         start_stamp: Stamp,
         mut backlogs: Vec<BacklogSender>,
     ) -> Result<()> {
+        host::probe::ORIGIN.set(start_stamp.0);
         (self.start, self.start_stamp, self.crowd.tally) = (start, start_stamp, Tally::default());
         for stretch in self.scenario.stretches() {
             self.run_stretch(&stretch, &mut backlogs).await?;

@@ -145,6 +145,7 @@ impl FeedServer {
         match verdict {
             Verdict::Publish => {
                 self.metrics.first_copies[seat].inc();
+                host::probe::log(&[6, block.at.stamp.0, host::probe::now(), seat as u64]);
                 self.others.tell(Ok(&block));
                 self.feeds.publish(block);
             }

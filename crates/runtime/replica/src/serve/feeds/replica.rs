@@ -62,6 +62,7 @@ fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) {
                 feeds.hub.set_fallback(!feed_servers.is_empty() && !observers.is_empty());
             }
             feeds.publish(encoder.encode(head.block, restored, effects));
+            host::probe::log(&[4, head.block.stamp.0, host::probe::now()]);
             node.metrics.time(Stage::Feed, head.executed_at, node.now());
         }
         News::Restored(block) => {
