@@ -9,13 +9,13 @@ import bisect, collections, ctypes, json, math, os, pathlib, random, shutil, sta
 import subprocess, sys, tempfile, threading, time
 
 S, LEAD = 1_000_000, 400_000
-SWITCHES = "pass late homegap venuegap fill queue idlecuts slices".split()
+SWITCHES = "nopass homegap venuegap cap idlevenue idlehome idleeffects longslice".split()
 program, kept, options = sys.argv[1], pathlib.Path(sys.argv[2]), sys.argv[3:]
 kept.mkdir(exist_ok=True)
 number = len(list(kept.glob("*.json")))
 rng = random.Random(number)
 def draw():
-    return rng.choice([0, 1, 2]) | rng.getrandbits(len(SWITCHES) - 2) << 2
+    return rng.getrandbits(len(SWITCHES) - 1) << 1
 is_plain = number in (0, 3) and not os.environ.get("MIX")
 plan = [0] if is_plain else [draw() for _ in range(127)]
 mask_at = lambda t: plan[(t + LEAD) // S % len(plan)]
@@ -41,21 +41,39 @@ def schedule():
             try:
                 if name_of(path)[0] in ("replica", "feed-server"):
                     for it in pathlib.Path(f"/proc/{path.stem}/task").iterdir():
-                        threads.append((int(it.name), (it / "comm").read_text().strip()))
+                        threads.append((int(it.name), (it / "comm").read_text().strip(), name_of(path)[1] == "tidewater"))
             except (OSError, IndexError):
                 pass
         time.sleep((S - (now() + LEAD) % S) / S)
         mask = mask_at(now() + 1000)
-        for thread, name in threads:
-            is_bulk = name in ("cuts", "effects")
-            policy = 5 if is_bulk and mask >> 6 & 1 else 0
-            is_quick = not is_bulk and not name.startswith(("compute", "snapshot"))
-            runtime = 300_000 if is_quick and mask >> 7 & 1 else 0
+        for thread, name, of_venue in threads:
+            bit = {"cuts": 4 if of_venue else 5, "effects": 6}.get(name, 30)
+            policy = 5 if mask >> bit & 1 else 0
+            is_bulk = name in ("cuts", "effects", "compute-low", "snapshot")
+            runtime = 20_000_000 if is_bulk and mask >> 7 & 1 else 0
             nice = 3 if name == "compute-low" else 0
             libc.syscall(314, thread, struct.pack("IIQiIQQQ", 48, policy, 0, nice, 0, runtime, 0, 0), 0)
         time.sleep(0.8)
 
-helpers = [threading.Thread(target=it) for it in [sample] + ([] if is_plain else [schedule])]
+usage = []
+def count_threads():
+    while not done.wait(2):
+        used = collections.Counter()
+        for path in trace.glob("*.name"):
+            try:
+                role, ledger, _ = name_of(path)
+                role = role[0] + ("" if not ledger else "V" if ledger == "tidewater" else "H")
+                for it in pathlib.Path(f"/proc/{path.stem}/task").iterdir():
+                    name = role + ":" + (it / "comm").read_text().strip()[:9]
+                    running, waiting, _ = map(int, (it / "schedstat").read_text().split())
+                    used[name, 0] += running
+                    used[name, 1] += waiting
+            except (OSError, IndexError):
+                pass
+        usage.append((now(), used))
+        time.sleep(2.3)
+
+helpers = [threading.Thread(target=it) for it in [sample, count_threads if is_plain else schedule]]
 [it.start() for it in helpers]
 env = dict(os.environ, PROBE=str(trace), PROBE_PLAN=",".join(map(str, plan)))
 drill = subprocess.run([program, "drill", "drills/cascade.toml", "--json", "--data", data, *options], env=env, capture_output=True)
@@ -142,7 +160,7 @@ def cuts():
                 cpu += used
                 if stamp:
                     if in_crash(stamp):
-                        groups[is_pass, 0 if wanted else mask_at(stamp) & 3].append((cpu, used, ended - stamp))
+                        groups[is_pass, mask_at(stamp) >> (4 if wanted else 5) & 1].append((cpu, used, ended - stamp))
                     cpu = 0
         for key, its in sorted(groups.items()):
             row(f"{label}{key[0]}{key[1]} cpu/last/age", map(mean, zip(*its)), 1000)
@@ -163,6 +181,11 @@ def block_times():
         busy[min(it[2] % S // 20_000, 10 + it[2] % S // 200_000)] += it[5] - it[2]
     row("busy/20ms", (busy[it] / (8000 if it < 10 else 80_000) for it in sorted(busy)))
     row("idle copy ms/s", [sum(it[1] - it[0] for it in records[3][follower] if in_crash(it[0])) / 40], 1000, 1)
+
+def thread_use():
+    (began, before), *_, (ended, after) = [it for it in usage if 30 * S <= it[0] - origin < 50 * S]
+    used, span = after - before, (ended - began) * 1000
+    print(*(f"{name} {n / span:.2f}/{used[name, 1] / span:.2f}" for (name, kind), n in used.most_common() if kind == 0 and n / span > 0.08))
 
 windows = collections.defaultdict(lambda: ([], []))
 for it in locks:
@@ -194,7 +217,7 @@ def effects():
         row(label, xs)
 
 print(*(figures.get(it) for it in "lock_to_credit_p50_ms lock_to_credit_p99_ms order_p50_ms order_p99_ms served seizure_max_ms cores written_mb_per_s stolen_cores violations".split()))
-for view in [paths, phases, cuts] + ([block_times] if is_plain else [effects]):
+for view in [paths, phases, cuts] + ([block_times, thread_use] if is_plain else [effects]):
     try:
         view()
     except Exception as error:
