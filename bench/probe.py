@@ -8,8 +8,8 @@ FOLDER keeps each run's windows, so that later runs can compare all so far.
 import bisect, collections, ctypes, json, math, os, pathlib, random, shutil, statistics, struct
 import subprocess, sys, tempfile, threading, time
 
-S, LEAD = 1_000_000, 400_000
-SWITCHES = "nopass homegap venuegap cap idlevenue idlehome idleeffects longslice".split()
+S, LEAD = 1_000_000, 600_000
+SWITCHES = "nopass homegap venuegap cap idlevenue idlehome idleeffects longslice venuepass".split()
 program, kept, options = sys.argv[1], pathlib.Path(sys.argv[2]), sys.argv[3:]
 kept.mkdir(exist_ok=True)
 number = len(list(kept.glob("*.json")))
@@ -160,7 +160,7 @@ def cuts():
                 cpu += used
                 if stamp:
                     if in_crash(stamp):
-                        groups[is_pass, mask_at(stamp) >> (4 if wanted else 5) & 1].append((cpu, used, ended - stamp))
+                        groups[is_pass, (mask_at(stamp) >> 4 & 1) + 2 * (mask_at(stamp) >> 8 & 1) if wanted else mask_at(stamp) >> 5 & 1].append((cpu, used, ended - stamp))
                     cpu = 0
         for key, its in sorted(groups.items()):
             row(f"{label}{key[0]}{key[1]} cpu/last/age", map(mean, zip(*its)), 1000)
