@@ -11,12 +11,15 @@ from .errors import (
     OutcomeUnknown,
     PriceSkipped,
     Refused,
+    SignerFailed,
     TidewaterError,
     Unreachable,
 )
 from .feeds import Snapshot, Update
 from .keys import SecretKey
+from .signers import OutsideSigner
 from .sub_accounts import sub_account_key
+from .words import describe
 
 __all__ = [
     "AsyncClient",
@@ -26,13 +29,16 @@ __all__ = [
     "HistoryIncomplete",
     "LockReturned",
     "OutcomeUnknown",
+    "OutsideSigner",
     "PriceSkipped",
     "Refused",
     "SecretKey",
+    "SignerFailed",
     "Snapshot",
     "TidewaterError",
     "Unreachable",
     "Update",
+    "describe",
     "events",
     "gate",
     "models",

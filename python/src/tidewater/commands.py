@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections import defaultdict
 from contextlib import suppress
+from copy import deepcopy
 from functools import partial
 
 from .actions import only_cancels, opens_risk
@@ -15,15 +16,16 @@ from .barriers import Barriers, new_request
 from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
-from .encoding import EncodedCommand
-from .errors import OutcomeUnknown, Refused, Unreachable
-from .keys import SecretKey
+from .encoding import EncodedCommand, signing_bytes
+from .errors import OutcomeUnknown, Refused, Unreachable, unsent
 from .loops import PerLoop
 from .outbox import NotResent, Outbox
 from .outcomes import Outcomes, may_run
 from .reads import Reads
 from .reports import REPORT_TYPES, Reports, warn_of_skipped
 from .results import Answer
+from .saved import saved_fields
+from .signers import OutsideSigner, Signer
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
 from .transport import ATTEMPT_SECONDS, Transport
@@ -47,11 +49,12 @@ class Commands:
         clocks: Clocks,
         trust: Trust,
         reads: Reads,
-        key: SecretKey | None,
+        key: Signer | None,
         account: str | None,
         deadline: int,
         order_deadline: int,
     ) -> None:
+        self._reads = reads
         self._trust, self._outcomes = trust, Outcomes(transport, trust, reads)
         self.reports = Reports(reads, directory)
         self.order = CallOrder()
@@ -69,6 +72,24 @@ class Commands:
 
     async def sign(self, ledger: int, action: Json, called: float) -> Json:
         return _plain(await self._sign(ledger, action, called, None))
+
+    async def draft(self, ledger: int, action: Json, life: int) -> Json:
+        if (signer := self._key.public if self._key else self.principal) is None:
+            raise ValueError("give the client a `key`, or the `account` that will sign")
+        if self.child:
+            action = on_behalf_of(self.child, action)
+        elif self._key:
+            self._check_account(action)
+        fields = await saved_fields(self._reads, ledger, action := deepcopy(action), life)
+        await self._directory.check_action(ledger, action)
+        header = {
+            "deployment": await self._trust.deployment_id(),
+            "ledger": ledger,
+            "signer": signer,
+        }
+        # An action that cannot be encoded is refused now, and not a day later.
+        signing_bytes(command := header | fields | {"action": action})
+        return command
 
     async def _sign(self, ledger: int, action: Json, called: float, number: int | None) -> Json:
         if self._key is None:
@@ -92,7 +113,12 @@ class Commands:
         }
         if is_plain_report:
             command = await self.reports.timed(command, called)
-        return self._key.sign(EncodedCommand(command))
+        if not isinstance(self._key, OutsideSigner):
+            return self._key.sign(EncodedCommand(command))
+        if (left := called + self._life_of(action) / 1e6 - uptime()) <= 0:
+            raise unsent("deadline_passed", "its deadline passed before it could be signed")
+        # The caller may change its own action while the signer works.
+        return await self._key.sign(EncodedCommand(deepcopy(command)), left)
 
     async def execute(self, ledger: int, action: Json, call: Call | None) -> Json:
         with self.order.place(ledger, call) as call:
@@ -170,7 +196,8 @@ class Commands:
                 raise _shed() from None
             turned_away = _shed() if was_shed else None
         # A gateway still has the bytes, so only the ledger can say that they will never run.
-        key = self._key
+        # An outside signer is never asked for a barrier, since its user did not call for one.
+        key = None if isinstance(self._key, OutsideSigner) else self._key
         bar = partial(barriers.bar, command, number, key) if key and number is not None else None
         answer = await self._outcomes.watch(command, was_shed, bar, expires or 0.0, gives_up)
         if answer is None:

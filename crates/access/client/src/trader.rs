@@ -1,15 +1,17 @@
 //! What one key can do, with each action sent to the ledger that it belongs on.
 
+use std::sync::Arc;
+
 use wire::*;
 
 use crate::clock::Called;
-use crate::{AccountFollower, Client, Error, Result};
+use crate::{AccountFollower, Client, Error, Ledger, Result, Signer};
 
 /// A key and a client. Each method returns once its command has committed.
 #[derive(Clone)]
 pub struct Trader {
     client: Client,
-    key: SecretKey,
+    key: Arc<dyn Signer>,
     /// The account that this key acts for, as an agent or a keeper.
     principal: Option<Key>,
     /// When its commands' deadlines began, if that was before each call.
@@ -34,8 +36,39 @@ pub struct Released {
     pub seizures: Vec<Seizure>,
 }
 
+impl Client {
+    /// The ledger that an action belongs on. For a release that is the venue.
+    pub async fn ledger_for(&self, action: &Action) -> Result<&Ledger> {
+        Ok(match *action.inner() {
+            Action::Mint { asset, .. }
+            | Action::Transfer { asset, .. }
+            | Action::Lock { asset, .. }
+            | Action::FundPool { asset, .. }
+            | Action::Redeem { asset, .. }
+            | Action::Cover { asset, .. }
+            | Action::ApproveKeeper { asset, .. }
+            | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
+            | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
+                self.home_of(asset).await?
+            }
+            Action::TopUp { lien, .. }
+            | Action::Extend { lien, .. }
+            | Action::MoveCollateral { lien, .. }
+            | Action::FundSubAccount {
+                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
+                ..
+            }
+            | Action::Keep {
+                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
+                ..
+            } => self.ledger(lien.ledger)?,
+            _ => self.venue(),
+        })
+    }
+}
+
 impl Trader {
-    pub(crate) fn new(client: Client, key: SecretKey) -> Self {
+    pub(crate) fn new(client: Client, key: Arc<dyn Signer>) -> Self {
         Self { client, key, principal: None, called: None }
     }
 
@@ -67,32 +100,8 @@ impl Trader {
     /// Runs any action on its ledger. A release is asked for at the venue, which answers at once.
     pub async fn execute(&self, action: Action) -> Result<Done> {
         let called = self.called.unwrap_or_else(|| Called::now(self.client.venue().host()));
-        let ledger = match *action.inner() {
-            Action::Mint { asset, .. }
-            | Action::Transfer { asset, .. }
-            | Action::Lock { asset, .. }
-            | Action::FundPool { asset, .. }
-            | Action::Redeem { asset, .. }
-            | Action::Cover { asset, .. }
-            | Action::ApproveKeeper { asset, .. }
-            | Action::FundSubAccount { upkeep: Upkeep::Lock { asset, .. }, .. }
-            | Action::Keep { upkeep: Upkeep::Lock { asset, .. }, .. } => {
-                self.client.home_of(asset).await?
-            }
-            Action::TopUp { lien, .. }
-            | Action::Extend { lien, .. }
-            | Action::MoveCollateral { lien, .. }
-            | Action::FundSubAccount {
-                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
-                ..
-            }
-            | Action::Keep {
-                upkeep: Upkeep::TopUp { lien, .. } | Upkeep::Extend { lien, .. },
-                ..
-            } => self.client.ledger(lien.ledger)?,
-            _ => self.client.venue(),
-        };
-        ledger.execute_as_of(called, &self.key, self.addressed(action)).await
+        let ledger = self.client.ledger_for(&action).await?;
+        ledger.execute_as_of(called, &*self.key, self.addressed(action)).await
     }
 
     /// The sub-account that this key acts for as its parent.
@@ -172,7 +181,7 @@ impl Trader {
     ) -> Result<()> {
         self.require_owner()?;
         let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
-        self.client.ledger(lien.ledger)?.execute(&self.key, self.addressed(action)).await.map(drop)
+        self.client.ledger(lien.ledger)?.execute(&*self.key, self.addressed(action)).await.map(drop)
     }
 
     /// Pays what the account owes, or at most `value` of it, from `lien`. Returns the seizure, and
@@ -193,7 +202,7 @@ impl Trader {
     pub async fn revoke_keeper(&self, home: LedgerId, asset: AssetId) -> Result<()> {
         self.require_owner()?;
         let action = self.addressed(Action::ApproveKeeper { asset, terms: None });
-        self.client.ledger(home)?.execute(&self.key, action).await.map(drop)
+        self.client.ledger(home)?.execute(&*self.key, action).await.map(drop)
     }
 
     /// Gives free funds to the venue's insurance fund.

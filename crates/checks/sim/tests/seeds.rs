@@ -8,7 +8,8 @@ const ONCE_FAILED: &[u64] = &[
     257, 4519, 5035, 5816, 5857, 8393, 3939, 6844, 7250, 1839, 2532, 8428, 7337, 3, 5957, 6493,
     4954, 148, 249, 331, 157, 266, 20366, 20420, 30052, 30098, 31145, 31252, 31265, 31671, 31787,
     31822, 31945, 32222, 32301, 33203, 33387, 33228, 35086, 35109, 37874, 37954, 37980, 39359,
-    45080, 46874, 50829, 51508, 56325, 59151, 400075, 4100100, 4100396, 4100759,
+    45080, 46874, 50829, 51508, 56325, 59151, 400075, 4100100, 4100396, 4100759, 4100980, 4101086,
+    4200387, 4200540, 4200886,
 ];
 
 #[test]
@@ -34,6 +35,7 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     assert!(summary.counts.contains_key("orders listed"));
     assert!(summary.counts.contains_key("moves of collateral"));
     assert!(summary.counts.contains_key("redemptions"));
+    assert!(summary.counts.contains_key("receipts of saved commands"));
     assert!(summary.counts["statements Backed"] >= 100, "{:#?}", summary.counts);
     assert!(summary.counts["attested batches"] >= 20, "{:#?}", summary.counts);
     for change in [
