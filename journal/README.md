@@ -88,6 +88,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Smaller cuts, made between blocks](short-rows.md)
 - [Pacing the snapshots](pacing-snapshots.md)
 - [Writing less](writing-less.md): differences, a compressed log and lazy observers
+- [Hashing ahead of the cut](hashing-ahead.md): early passes, and what binds the lock, orders, cores and the disk
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)

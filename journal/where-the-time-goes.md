@@ -126,3 +126,4 @@ With `--background` built in, `b09065c9` alternated with release 0.4.0 on a quie
 
 The disk's stalls are gone: in 0.4.0 the slowest locks waited 39 to 126 ms for their home commit. The drill counts 243 MB/s, and about 110 of the fall from 500 is [a better count](writing-less.md).
 Over half of the slowest locks' time is now between their venue block and the feed.
+[A finer trace](hashing-ahead.md) found that they meet the cuts at the start of each second.
