@@ -8,7 +8,7 @@ All figures are from twelve full-size runs on 32 threads of a virtual EPYC witho
 
 `f53ef190` logs each lock, block and cut, and `bench/probe.py` there joins them. In two runs with no switch on, the p99 was 52 and 43 ms.
 
-- **Of the slowest 1% of locks, 78 and 96% were due between 25 ms before a second and 125 ms into it.** Nearly all were in the second half of the crash.
+- **Of the slowest 1% of locks, 78 and 96% were due between 25 ms before a second and 125 ms into it.** Most were in the second half of the crash.
 - **At that moment twenty replicas hash their changes.** Each collateral replica takes 21 ms of processor time, and each of the venue's 155.
 - **The machine has no room for that.** It had 62 to 73 runnable threads in a second's first 40 ms, and about 40 in its second half, the observers' included.
 - **So every stage slows,** and none stands out. The first block of a second spends only 1.4 ms on beginning the cut.
@@ -100,7 +100,7 @@ In a profile at a tenth of the size, the replicas' main threads were flat: only 
 
 **Orders: 40 and 63 ms in the two runs with collateral passes, against 25.** In the first, the slowest 1% spent 24 ms before their block was cut, 6 on its commit, 4 behind other blocks, 7 executing and 3 being answered.
 The typical order spent 8 of its 14 before the cut. That stage has the drill's signing, two replicas' checks and the governor's window, and the trace does not divide it.
-The slowest come in the same seconds as the slowest locks, when a block may hold 800 commands and 550 steps of liquidation, and take 9 ms. Of the switches above, only those that freed processors helped.
+The slowest come in the same seconds as the slowest locks, when a block may hold 800 commands and 550 steps of liquidation, and take 9 ms. Of the switches above, only those that moved or saved processor time helped.
 
 **The disk: 239 to 249 MB/s in all twelve runs, against 150.** No switch here was meant to change it, and no new design was tried. [Writing less](writing-less.md) has the trace and the designs.
 By its table, removing the observers' writes altogether would leave about 157. So the goal needs both smaller records and smaller logs or parts, and each of those is a new format.
