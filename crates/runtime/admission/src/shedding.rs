@@ -14,6 +14,10 @@ const LASTING: u64 = 1_000_000;
 const BURST_STEPS_MAX: usize = 100_000;
 /// It is over when no order has been refused for this long.
 pub const CALM: u64 = 200_000;
+/// What an outage held up arrives at once. A venue with a third to spare serves it in this many times the outage.
+const DRAIN_PER_OUTAGE: u64 = 3;
+/// After a longer outage no more arrives, since an order's deadline is 3 s off.
+const OUTAGE_COUNTED_MAX: u64 = 3_000_000;
 
 #[derive(Default)]
 pub struct Shedding {
@@ -23,15 +27,23 @@ pub struct Shedding {
     /// How many times the wait of lasting overload has been doubled, and whether it has shed since.
     doublings: u32,
     has_shed: bool,
+    /// Until then no overload is lasting.
+    drains_until: u64,
 }
 
 impl Shedding {
+    /// For an `outage` that ends `now`. The queue that it leaves is a burst, however long it is.
+    pub fn after_outage(outage: u64, now: u64) -> Self {
+        let drains_until = now + DRAIN_PER_OUTAGE * outage.min(OUTAGE_COUNTED_MAX);
+        Self { drains_until, ..Self::default() }
+    }
+
     /// That many `steps` of orders are waiting.
     pub fn update(&mut self, steps: usize, now: u64) {
         if self.refusals.is_some_and(|(_, last)| now - last > CALM) {
-            *self = Self::default();
+            *self = Self { drains_until: self.drains_until, ..Self::default() };
         }
-        if steps > BURST_STEPS_MAX {
+        if steps > BURST_STEPS_MAX && now >= self.drains_until {
             self.refused(now);
             (self.is_lasting, self.doublings) = (true, 0);
         }
@@ -41,7 +53,7 @@ impl Shedding {
     pub fn refused(&mut self, now: u64) {
         let first = self.refusals.map_or(now, |(first, _)| first);
         (self.refusals, self.has_shed) = (Some((first, now)), true);
-        if now - first >= LASTING {
+        if now - first >= LASTING && now >= self.drains_until {
             (self.is_lasting, self.doublings) = (true, self.doublings.saturating_sub(1));
             self.refusals = Some((now, now));
         }
@@ -99,6 +111,16 @@ mod tests {
         assert_eq!(wait_after_refusals(&mut shedding, 1_007..3_500), 8 * OVERLOAD_WAIT_MAX);
         shedding.update(BURST_STEPS_MAX + 1, 3_500_000);
         assert_eq!(shedding.wait_max(), OVERLOAD_WAIT_MAX);
+    }
+
+    #[test]
+    fn after_an_outage_nothing_shortens_it_for_three_times_as_long_or_nine_seconds() {
+        for (outage, end) in [(1_000_000, 3_000), (60_000_000, 9_000)] {
+            let mut shedding = Shedding::after_outage(outage, 0);
+            shedding.update(BURST_STEPS_MAX + 1, 0);
+            assert_eq!(wait_after_refusals(&mut shedding, (0..500).chain(900..end)), WAIT_MAX);
+            assert_eq!(wait_after_refusals(&mut shedding, end..=end), OVERLOAD_WAIT_MAX);
+        }
     }
 
     #[test]
