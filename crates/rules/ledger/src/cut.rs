@@ -10,6 +10,7 @@
 
 use std::io::ErrorKind::{InvalidData, UnexpectedEof, Unsupported};
 use std::io::{self, BufRead, Read, Write};
+use std::thread;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use certified::{Draft, Forest, Source, State, Tree};
@@ -339,20 +340,28 @@ impl<R: Rules> Ledger<R> {
         })?;
         headers.iter().for_each(|it| it.contents.recall(ledger.tables()));
         let (newest, shell_hash) = (cuts.last_mut().expect("there is a newest"), hash_of(&shell));
+        let (has_records, has_lengths) = (ledger.is_certified(), ending == ledger.shell_ending());
+        let (of_rows, indexed) = thread::scope(|scope| {
+            let hashing = scope.spawn(|| match has_records {
+                true => rows.root(shell_hash),
+                false => rows.digest(shell_hash),
+            });
+            let indexed = require(has_lengths, "a table has another length than was hashed")
+                .and_then(|()| ledger.backlog.refill(&mut ledger.links))
+                .and_then(|()| ledger.reindex());
+            (hashing.join().expect("hashing never panics"), indexed)
+        });
         // The records follow from the rows, so their trees can wait for the next cut.
-        let (found, has_records) = match ledger.is_certified() {
+        let found = match has_records {
             true => {
                 let stored = State::deserialize_reader(newest)?;
-                let is_of_rows = stored.rest == Hash(rows.root(shell_hash));
-                (is_of_rows.then(|| stored.hash().0), true)
+                (stored.rest == Hash(of_rows)).then(|| stored.hash().0)
             }
-            false => (Some(rows.digest(shell_hash)), false),
+            false => Some(of_rows),
         };
         let hash = Digest::try_from_reader(newest)?;
         require(found == Some(hash), "the cuts do not add up to their hash")?;
-        require(ending == ledger.shell_ending(), "a table has another length than was hashed")?;
-        ledger.backlog.refill(&mut ledger.links)?;
-        ledger.reindex()?;
+        indexed?;
         let (chain, forest) =
             (Chain { next, kept: headers.len(), has_records }, forest.into_inner());
         let loaded_trees = sources.len();
