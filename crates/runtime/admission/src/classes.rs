@@ -42,6 +42,9 @@ const REFILL: f64 = 0.1;
 /// Background work counts this many times its weight in a pause, or while liquidation is losing ground.
 /// It then has three quarters of the thread beside traders. See journal/losses-by-market.md.
 const CATCH_UP: f64 = 9.0;
+/// Backlogs then count this many times theirs, which keeps their share as it was, so only traders give way.
+/// The results of all those seizures make a backlog themselves, and top-ups wait behind them.
+const BACKLOG_CATCH_UP: f64 = 3.0;
 /// How many microseconds liquidation may be in arrears first. A burst of breaches is cleared sooner, and
 /// a steep slide takes several times as long to turn a breach into a bankruptcy.
 const ARREARS_MAX: u64 = 1_000_000;
@@ -97,8 +100,10 @@ impl Shares {
     /// Counts work out of turn, for which the class will sit out later turns.
     pub fn borrow(&mut self, class: Class, work: f64) {
         let mut weight = class.weight();
-        if self.is_catching_up && class == Class::Background {
-            weight *= CATCH_UP;
+        match class {
+            Class::Background if self.is_catching_up => weight *= CATCH_UP,
+            Class::Backlog if self.is_catching_up => weight *= BACKLOG_CATCH_UP,
+            _ => {}
         }
         if self.has_large_backlog && self.given < GIVEN_MAX {
             match class {
@@ -187,4 +192,20 @@ fn traders_give_way_to_a_pause_at_once_and_to_liquidation_that_stays_behind() {
     for (arrears, millis, expected) in blocks {
         assert_eq!(percentage_after(arrears, millis), expected, "at {millis} ms");
     }
+}
+
+#[test]
+fn liquidation_that_catches_up_takes_nothing_from_a_backlog() {
+    use Class::{Background, Backlog, Cancels, Orders};
+    let percentages = |arrears| {
+        let (mut shares, mut turns) = (Shares::default(), [0; CLASSES]);
+        shares.note_arrears(arrears, 0);
+        for _ in 0..2_000 {
+            let class = shares.next(|it| [Backlog, Background, Cancels, Orders].contains(&it));
+            shares.take_turn(class.unwrap(), 1_000.0);
+            turns[class.unwrap() as usize] += 1;
+        }
+        [Backlog, Background].map(|class| (turns[class as usize] + 10) / 20)
+    };
+    assert_eq!([Arrears::None, Arrears::Pause].map(percentages), [[27, 18], [27, 55]]);
 }
