@@ -120,7 +120,8 @@ mod tests {
 
     #[test]
     fn an_index_that_several_threads_built_has_every_request_and_count() {
-        let requests = |page: u32| (0..page % 7).map(move |it| u128::from(8 * page + it).to_le_bytes());
+        let requests =
+            |page: u32| (0..page % 7).map(move |it| u128::from(8 * page + it).to_le_bytes());
         let id = |page: u32| (page.into(), 0);
         for pages in [0, 5, 3 * PAGES_PER_THREAD_MIN as u32 - 1, 5_000] {
             let index = Index::of((0..pages).map(|page| (id(page), requests(page))));

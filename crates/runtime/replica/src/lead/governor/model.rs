@@ -37,6 +37,8 @@ struct Setup {
     /// What each follower also takes to check a command or a proof.
     checks: [u64; 4],
     pressure: f64,
+    /// What each block reports.
+    arrears: Arrears,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -100,6 +102,7 @@ impl Setup {
             followers: [(100, round_trip / 2); 4],
             checks: [0; 4],
             pressure,
+            arrears: Arrears::None,
         }
     }
 
@@ -188,7 +191,8 @@ impl Setup {
             }
             let [prices, proofs, backlog, background, cancels, orders] = steps.map(|it| it as u32);
             let (commands, messages) = (prices + cancels + orders, proofs + backlog);
-            let work = Work { commands, messages, background, ..Work::default() };
+            let work =
+                Work { commands, messages, background, arrears: self.arrears, ..Work::default() };
             commits.push_back(now + self.round_trip);
             let replicas =
                 [((100, 0), 0)].into_iter().chain(self.followers.into_iter().zip(self.checks));
@@ -272,6 +276,18 @@ fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
         assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
         let bound = 2 * outcome.longest_block;
         assert!(outcome.item_wait <= bound, "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
+fn half_a_second_of_backlog_runs_within_two_while_liquidation_catches_up_beside_floods() {
+    for_seeds(|mut setup| {
+        (setup.loads, setup.arrears) = ([Load::Endless; CLASSES], Arrears::Liquidation);
+        setup.loads[..=Class::Proofs as usize].fill(Load::Light(5_000));
+        let outcome = setup.run();
+        let percent = |class: Class| 100 * outcome.time[class as usize] / (END - SETTLED);
+        assert!(percent(Class::Backlog) >= 25, "{setup:?} {outcome:?}");
+        assert!(percent(Class::Background) >= 48, "{setup:?} {outcome:?}");
     });
 }
 
