@@ -7,16 +7,12 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use slab::Slab;
-use table::in_parallel;
 
 use super::shard::{Shard, Slot};
 use super::{Digest, PageId};
 
 /// It is in this many parts, so that growing it never pauses a block.
 const SHARDS: usize = 256;
-/// A restart in a crash waits for millions of requests to be indexed, so several threads share them.
-const THREADS_MAX: usize = 4;
-const PAGES_PER_THREAD_MIN: usize = 256;
 
 /// A clone is empty, and is filled again if it ever executes.
 pub(super) struct Index {
@@ -42,29 +38,17 @@ impl Clone for Index {
 
 impl Index {
     /// Indexes pages, given the requests in each. It fills one shard at a time, in the cache.
-    pub fn of(pages: impl Iterator<Item = (PageId, impl Iterator<Item = Digest> + Send)>) -> Self {
-        let mut index = Self::default();
-        let mut pages = Vec::from_iter(pages.map(|(id, requests)| (index.number_of(id), requests)));
-        let share = pages.len().div_ceil(THREADS_MAX).max(PAGES_PER_THREAD_MIN);
-        let found = in_parallel(pages.chunks_mut(share), |pages| {
-            let (mut slots, mut counts) = (vec![vec![]; SHARDS], vec![]);
-            for (page, requests) in pages {
-                let places = requests.map(|request| index.locate(&request));
-                let added = places.map(|(shard, tag)| slots[shard].push(Slot { tag, page: *page }));
-                counts.push((*page, added.count()));
+    pub fn of(pages: impl Iterator<Item = (PageId, impl Iterator<Item = Digest>)>) -> Self {
+        let (mut index, mut slots) = (Self::default(), vec![vec![]; SHARDS]);
+        for (id, requests) in pages {
+            let page = index.number_of(id);
+            for request in requests {
+                let (shard, tag) = index.locate(&request);
+                slots[shard].push(Slot { tag, page });
+                index.pages[page as usize].1 += 1;
             }
-            (slots, counts)
-        });
-        for &(page, count) in found.iter().flat_map(|(_, counts)| counts) {
-            index.pages[page as usize].1 = count;
         }
-        let share = SHARDS.div_ceil(found.len().max(1));
-        in_parallel(index.shards.chunks_mut(share).zip((0..).step_by(share)), |(shards, first)| {
-            for (shard, number) in shards.iter_mut().zip(first..) {
-                let slots = Vec::from_iter(found.iter().map(|(slots, _)| &slots[number][..]));
-                *shard = Shard::of(&slots.concat());
-            }
-        });
+        index.shards = slots.iter().map(|slots| Shard::of(slots)).collect();
         index
     }
 
@@ -117,20 +101,6 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn an_index_that_several_threads_built_has_every_request_and_count() {
-        let requests =
-            |page: u32| (0..page % 7).map(move |it| u128::from(8 * page + it).to_le_bytes());
-        let id = |page: u32| (page.into(), 0);
-        for pages in [0, 5, 3 * PAGES_PER_THREAD_MIN as u32 - 1, 5_000] {
-            let index = Index::of((0..pages).map(|page| (id(page), requests(page))));
-            for page in 0..pages {
-                assert_eq!(index.count(id(page)), requests(page).count());
-                assert!(requests(page).all(|it| index.candidates(&it).any(|it| it == id(page))));
-            }
-        }
-    }
 
     #[test]
     fn requests_with_one_tag_are_found_and_forgotten_apart() {
