@@ -7,26 +7,44 @@ use std::time::Duration;
 const TICK: Duration = Duration::from_millis(10);
 /// A sample is long enough for many ticks.
 const SAMPLE: Duration = Duration::from_secs(1);
+/// The first is over once a large state has loaded. Replicas that restart together on one machine would
+/// otherwise each take all of its cores, and replay their logs more slowly than with none.
+const FIRST_SAMPLE: Duration = Duration::from_millis(100);
 /// Of a processor's times, those in programs and in the kernel. Time that a virtual machine's host
 /// takes is left out, since no process here could have had it.
 const BUSY_FIELDS: usize = 3;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Neighbours {
     /// When they were last read, and their processor time then.
-    last: Option<(Duration, Option<Duration>)>,
+    last: (Duration, Option<Duration>),
+    sample: Duration,
     processors: f64,
 }
 
 impl Neighbours {
+    /// Begins the first sample, at a time of zero.
+    pub fn watch() -> Self {
+        Self::starting_with(read())
+    }
+
+    fn starting_with(time: Option<Duration>) -> Self {
+        Self { last: (Duration::ZERO, time), sample: FIRST_SAMPLE, processors: 0.0 }
+    }
+
     /// How many processors they have lately used. Only Linux tells, so elsewhere it is none.
     pub fn processors(&mut self, now: Duration) -> f64 {
-        if self.last.is_none_or(|(at, _)| now - at >= SAMPLE) {
+        self.update(now, read)
+    }
+
+    fn update(&mut self, now: Duration, read: impl FnOnce() -> Option<Duration>) -> f64 {
+        let (at, before) = self.last;
+        if now - at >= self.sample {
             let time = read();
-            if let (Some(time), Some((at, Some(before)))) = (time, self.last) {
+            if let (Some(time), Some(before)) = (time, before) {
                 self.processors = time.saturating_sub(before).div_duration_f64(now - at);
             }
-            self.last = Some((now, time));
+            (self.last, self.sample) = ((now, time), SAMPLE);
         }
         self.processors
     }
@@ -67,4 +85,13 @@ fn neither_its_own_time_nor_stolen_time_nor_other_processors_count() {
     let process = "7 (a) b) S 1 7 7 0 -1 4194560 100 0 0 0 250 50 9 9";
     let others = time_of_others("Name:\tx\nCpus_allowed_list:\t0,2-3\n", machine, process);
     assert_eq!(others, Some(Duration::from_millis(3_660)));
+}
+
+#[test]
+fn the_first_block_after_a_load_knows_what_others_used_meanwhile() {
+    let millis = Duration::from_millis;
+    let mut neighbours = Neighbours::starting_with(Some(millis(5_000)));
+    let readings = [(500, 13_000), (1_400, 13_000), (1_500, 15_000)];
+    let used = readings.map(|(now, time)| neighbours.update(millis(now), || Some(millis(time))));
+    assert_eq!(used, [16.0, 16.0, 2.0]);
 }

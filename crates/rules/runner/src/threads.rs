@@ -82,7 +82,7 @@ impl Threads {
 
     /// Uses only the cores that other processes leave among so many `processors`.
     pub(crate) fn sharing(mut self, processors: usize) -> Self {
-        self.state.get_mut().neighbours = Some((processors, Neighbours::default()));
+        self.state.get_mut().neighbours = Some((processors, Neighbours::watch()));
         self
     }
 
