@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
-use host::{Folder, Host};
+use host::{File, Folder, Host};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -22,6 +22,8 @@ use crate::{Condition, Doubt, Error, FileKind, LogId, Options, Recovery, Result,
 
 /// Snapshots of versions 1 and 2 were written under this name.
 const DRAFT_PREFIX: &str = "snapshot-draft-";
+/// A running store leaves fewer files behind than this.
+const LEFTOVERS_OPEN_MAX: usize = 16;
 
 /// What a start does with a folder that has lost writes.
 #[derive(Clone, Copy)]
@@ -67,9 +69,7 @@ pub(crate) fn recover(
     let resumes_at =
         found.replay.resumes_at().filter(|_| owner.is_some() && recovery.damage.is_none());
     repair.next_segment.take_if(|_| resumes_at.is_some());
-    for name in found.names.iter().filter(|name| found.is_leftover(name)) {
-        folder.remove(name)?;
-    }
+    let leftovers = found.remove_leftovers(&*folder, options)?;
     found.replay.sync_last_write()?;
     let Found { replay: Replay { index, state, segments, mark, .. }, snapshot, names, .. } = found;
 
@@ -110,6 +110,7 @@ pub(crate) fn recover(
     if !is_postponed {
         writer.start(first_write)?;
     }
+    writer.janitor.submit(move |_| drop(leftovers));
     Ok((writer, recovery))
 }
 
@@ -226,6 +227,24 @@ impl Found {
             next_segment: Some(next_segment),
             janitor,
         }
+    }
+
+    /// Freeing a file takes milliseconds, and more on a disk that discards, and happens only once it is closed.
+    /// So they are returned open, unless the start may need their space.
+    fn remove_leftovers(
+        &self,
+        folder: &dyn Folder,
+        options: Options,
+    ) -> Result<Vec<Arc<dyn File>>> {
+        let has_room = folder.free_bytes().is_ok_and(|free| free > options.segment_bytes_max);
+        let mut open = vec![];
+        for name in self.names.iter().filter(|name| self.is_leftover(name)) {
+            if has_room && open.len() < LEFTOVERS_OPEN_MAX {
+                open.extend(folder.open(name).ok());
+            }
+            folder.remove(name)?;
+        }
+        Ok(open)
     }
 
     /// Whether a file was unfinished or no longer needed when the store last stopped.
