@@ -110,7 +110,9 @@ pub(crate) fn recover(
     if !is_postponed {
         writer.start(first_write)?;
     }
-    writer.janitor.submit(move |_| drop(leftovers));
+    if !leftovers.is_empty() {
+        writer.janitor.submit(move |_| drop(leftovers));
+    }
     Ok((writer, recovery))
 }
 
