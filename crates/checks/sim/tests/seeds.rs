@@ -9,16 +9,17 @@ const ONCE_FAILED: &[u64] = &[
     4954, 148, 249, 331, 157, 266, 20366, 20420, 30052, 30098, 31145, 31252, 31265, 31671, 31787,
     31822, 31945, 32222, 32301, 33203, 33387, 33228, 35086, 35109, 37874, 37954, 37980, 39359,
     45080, 46874, 50829, 51508, 56325, 59151, 400075, 4100100, 4100396, 4100759, 4100980, 4101086,
-    4200387, 4200540, 4200886,
+    4200387, 4200540, 4200886, 4201952, 4202151,
 ];
 
 #[test]
 fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let cores = host::Host::real().threads.parallelism();
     let summary = run_many((0..12).chain(ONCE_FAILED.iter().copied()), cores, |_| true);
-    if let Some((seed, why)) = summary.failures.first_key_value() {
-        panic!("seed {seed} failed {why}\nrepeat it with `{}`", command_to_repeat(*seed));
-    }
+    let failures = String::from_iter(summary.failures.iter().map(|(seed, why)| {
+        format!("seed {seed} failed {why}\nrepeat it with `{}`\n", command_to_repeat(*seed))
+    }));
+    assert!(failures.is_empty(), "{failures}");
 
     // Few seeds have a top-up between two repairs of a restored ledger, or a short reserve.
     let rare = ["message StatedTopUps", "message Reserve"];
@@ -103,7 +104,8 @@ fn a_link_reopens_when_it_is_repaired_just_after_a_long_outage() {
 #[test]
 fn a_lying_leader_ends_no_lien_and_a_theft_puts_its_asset_in_doubt() {
     let cores = host::Host::real().threads.parallelism();
-    let summary = run_many([21, 38, 24].into_iter(), cores, |_| true);
+    // The last three have thefts. Faults can keep any one seed's from reaching the venue.
+    let summary = run_many([21, 38, 24, 72, 120].into_iter(), cores, |_| true);
     assert_eq!(summary.failures.first_key_value(), None);
     assert!(summary.counts["lying leaders"] > 0 && summary.counts["message Reserve"] > 0);
 }
