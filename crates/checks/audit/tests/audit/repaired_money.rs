@@ -227,3 +227,30 @@ fn a_claim_that_stays_during_a_shortfall_is_due_no_seizure_until_a_breach() {
         }
     }
 }
+
+#[test]
+fn a_debt_whose_lien_ended_before_the_repair_is_no_shortfall() {
+    let mut world = World::found_with(Version::CURRENT, |_| ());
+    world.fund(DOLLARS, 2_000);
+    let [loser, winner] = ["loser", "winner"].map(trader);
+    let ending = world.lock(&loser, COINS, 1_000, Span::seconds(20));
+    let lasting = world.lock(&winner, DOLLARS, 5_000, Span::hours(1));
+    world.pass(2);
+    win(&mut world);
+    let backup = world.back_up(VENUE);
+    // It wins most of the debt back and pays the rest, so the repair only gives it cash.
+    world.trade(&loser, &winner, 100);
+    world.marks[0] = Price::whole(98);
+    world.pass(2);
+    world.trade(&winner, &loser, 100);
+    world.run(VENUE, &loser, Action::Release { lien: ending, amount: None }).unwrap();
+    world.pass(5);
+    world.restore(&backup);
+    world.pass(250);
+    [FIRST, SECOND].into_iter().for_each(|ledger| world.repair(ledger, NO_LIMIT));
+    world.run(VENUE, &winner, Action::Release { lien: lasting, amount: None }).unwrap();
+    world.pass(5);
+    for report in reports(&world) {
+        assert_eq!(report.violations, []);
+    }
+}

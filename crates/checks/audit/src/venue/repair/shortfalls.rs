@@ -9,7 +9,7 @@ use wire::*;
 use crate::money::Executed;
 use crate::report::{Findings, require};
 use crate::venue::Venue;
-use crate::venue::account::{Book, UNKNOWN_EXPIRY};
+use crate::venue::account::{Book, Held, UNKNOWN_EXPIRY};
 use crate::venue::links::Lean;
 use crate::venue::margin::Counting;
 use crate::wide::{Wide, ZERO, wide};
@@ -178,7 +178,14 @@ impl Venue {
                 let fall = |asset| wide(scene.price(asset)) - wide(self.accepted_range(asset)[0]);
                 let fallen: Wide =
                     book.claims.iter().map(|it| wide(it.amount).times(fall(it.asset))).sum();
-                let before = fallen + book.rounding() - self.world.now().solvency(book).1;
+                // A lien that has ended by itself was lost to its owner's debt before the repair.
+                let proven = scene.bound(ledger).proven.max(height);
+                let has_ended = |it: &&Held| {
+                    it.lien.ledger == ledger && scene.end(it.lien, it.expiry) <= proven
+                };
+                let ended = book.claims.iter().filter(has_ended);
+                let ended: Wide = ended.map(|it| self.world.fetches(it.asset, it.amount)).sum();
+                let before = fallen + ended + book.rounding() - self.world.now().solvency(book).1;
                 self.repairs.shortfalls.before.insert(account, before.max(ZERO));
             }
         }
