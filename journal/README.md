@@ -195,6 +195,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Scenarios that had never been run](new-scenarios.md)
 - [Checking the promises from outside](independent-check.md)
 - [Checking every promise of 0.3.0](checking-every-promise.md)
+- [Checking the promises of 0.5.0](checking-the-release.md)
 - [Trying to break revocations, moves and early credits](breaking-the-last-protocols.md)
 - [Trying to break signed answers and reopening](breaking-signed-answers-and-reopening.md)
 - [Trying to break overtime and stops](breaking-overtime-and-stops.md)
