@@ -56,3 +56,8 @@ Found while writing it:
 
 Rust formats the decoded command. Python's encoder ignores unknown fields, so Python and TypeScript read the words back from the encoded bytes. The three are written separately and share the vectors.
 Words from a gateway would be worth nothing, so the API has no route for them.
+
+### What an independent check found
+
+- A closed ledger refused a saved command for good, and the message said "try again". Forgetting that refusal would make it no refusal at all, since anyone could send the command later. So the rule stays. `saved submit` does not send to a closed ledger, and says that a refusal is final.
+- Taking a command back needs its deadline as well as its id. `--instead-of` copied both, but the docs named only the id.

@@ -98,6 +98,9 @@ impl Saved {
             }
             Task::Sign { file, key, deployment } => {
                 let deployment = deployment.read()?;
+                if file == Path::new("-") {
+                    return Err(bad(&file, "the signature is added to a file, so name one"));
+                }
                 let (command, _) = read_saved(&file, &deployment)?;
                 // A ledger takes it in the day before its deadline, however long ago it was signed.
                 let now = Stamp(host::Host::real().clock.wall_micros());
@@ -159,6 +162,12 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
     let signature = signature.ok_or_else(|| bad(file, "it is not signed yet"))?;
     let (ledger, request) = (client.ledger(command.ledger)?, command.request);
     let name = ledger.name();
+    if is_closed_to(ledger, &command).await {
+        let why = format!(
+            "{name} is closed after a restore, so this was not sent; submit it once it is reopened"
+        );
+        return Err(Failure::new(Refusal::CLOSED.code(), why));
+    }
     let receipt = match ledger.submit(Signed { command, signature, cosignatures: vec![] }).await {
         Err(error @ client::Error::Unknown { .. })
             if let Ok(view) = ledger.overview().await
@@ -170,7 +179,17 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
         }
         receipt => receipt?,
     };
-    let (block, done) = (receipt.block, receipt.outcome?);
+    let refused = |refusal: Refusal| {
+        let cause = refusal.to_string();
+        let cause = cause.trim_end_matches("; try again");
+        Failure::new(
+            refusal.code(),
+            format_args!(
+                "{cause}. That is final for this file, so save a new command if it is still wanted"
+            ),
+        )
+    };
+    let (block, done) = (receipt.block, receipt.outcome.map_err(refused)?);
     let made = match &done {
         Done::Redeemed { id, .. } => format!(" It is redemption {id}."),
         Done::Lien { lien } => format!(" The lien is {}.", lien.id),
@@ -179,6 +198,15 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
     };
     let data = json!({ "ledger": name, "block": block, "done": done });
     output.show(&data, format!("{name} ran it in block {block}.{made}"))
+}
+
+/// A closed ledger's refusal would be final, and so would waste the signature.
+async fn is_closed_to(ledger: &client::Ledger, command: &Command) -> bool {
+    command.action.while_closed() == WhileClosed::Never
+        && ledger.reopening().await.is_ok_and(|it| it.value.is_some())
+        && ledger.overview().await.is_ok_and(|it| {
+            !command.request.misses_restore(it.value.restores.last().map(|it| it.stamp))
+        })
 }
 
 fn bad(file: &Path, cause: impl std::fmt::Display) -> Failure {

@@ -210,7 +210,8 @@ async fn a_saved_withdrawal_is_signed_elsewhere_and_runs_once_even_across_a_rest
     let taking_back =
         manual("Take back a signed command").next().replace("pay.json", "regret.json");
     run(shell, &taking_back, &variables).await;
-    shell.fails("saved submit regret.json", 1, "request_reused").await;
+    let said = shell.fails("saved submit regret.json", 1, "request_reused").await;
+    assert!(said.contains("final for this file"), "{said}");
 
     back_up(&rig, SALTMARSH).await;
     shell.text("saved sign lost.json --signer ./pkcs11").await;
@@ -223,4 +224,12 @@ async fn a_saved_withdrawal_is_signed_elsewhere_and_runs_once_even_across_a_rest
     assert!(said.contains("has been restored since"), "{said}");
     assert!(shell.text("saved submit pay.json").await.ends_with("It is redemption 1."));
     assert_eq!(home.holdings(fund).await.unwrap().value.liens, []);
+
+    shell.text(&format!("saved new soon.json --by {fund} lock SALT 100")).await;
+    shell.text("saved sign soon.json --signer ./pkcs11").await;
+    shell.fails("saved submit soon.json", 1, "paused").await;
+    let soon: Signed = operations::files::read_json(&shell.path().join("soon.json")).unwrap();
+    let asked = Query::Outcome { command: soon.command.id() };
+    let outcome = home.query(asked, stream::Consistency::Linearizable).await.unwrap();
+    assert_eq!(outcome.value, View::Outcome(None), "it can still run once the ledger is reopened");
 }
