@@ -108,6 +108,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
 - [Making overload cheap, with sessions and windows](cheap-overload.md)
+- [Restarting the venue in a crash](restarting-in-a-crash.md)
 - [Final refusals in one commit, and a client that starved its own orders](final-refusals.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)

@@ -30,5 +30,7 @@ The gains of the first two were within the spread of runs. With blocks in phases
 At an eighth of the size, two fifths of a start's processor time was the kernel clearing fresh pages. Those runs served 66 and 83%, mostly because the machine was shedding orders before the kill.
 Before phases, a shorter scenario lost 190,000 to 220,000 orders to the restart in five runs of six, which would be 4 to 5% of this one's.
 
+With [a quicker replay and opening](../../restarting-in-a-crash.md), the outage was 2.31, 2.41 and 2.68 s. None of those runs had the longest log.
+
 **Test, expected to fail.** `a_venue_that_is_killed_for_a_second_in_a_crash_answers_within_three`, in the replica crate, in simulated time. It gives the log a fixed cost, so it shows that nothing is answered
 until the log has run. Only the drill can show that a restart has become cheap enough.
