@@ -317,6 +317,7 @@ impl<R: Rules> Ledger<R> {
     }
 
     fn load_cuts(mut cuts: Vec<impl BufRead + Send>) -> io::Result<(Self, Recorder)> {
+        table::trace("L begin");
         let (newest, older) = cuts.split_last_mut().ok_or(InvalidData)?;
         let headers = in_parallel(older, |cut| read_start(cut, &mut io::sink()));
         let (mut headers, mut shell) =
@@ -332,11 +333,13 @@ impl<R: Rules> Ledger<R> {
 
         let mut ending = &shell[..];
         let mut ledger = Self::deserialize(&mut ending)?;
+        table::trace("L shell");
         let saved = headers.iter().map(|it| &it.contents).zip(&mut cuts);
         let (sources, forest) = (ledger.sources(), Mutex::new(Forest::default()));
         let mut rows = table::load(ledger.tables(), saved.collect(), |rows| {
             draft(rows, sources, |_| true).map(|draft| forest.lock().add(draft))
         })?;
+        table::trace("L rebuilt");
         headers.iter().for_each(|it| it.contents.recall(ledger.tables()));
         let (newest, shell_hash) = (cuts.last_mut().expect("there is a newest"), hash_of(&shell));
         // The records follow from the rows, so their trees can wait for the next cut.
@@ -352,7 +355,9 @@ impl<R: Rules> Ledger<R> {
         require(found == Some(hash), "the cuts do not add up to their hash")?;
         require(ending == ledger.shell_ending(), "a table has another length than was hashed")?;
         ledger.backlog.refill(&mut ledger.links)?;
+        table::trace("L root");
         ledger.reindex()?;
+        table::trace("L index");
         let (chain, forest) =
             (Chain { next, kept: headers.len(), has_records }, forest.into_inner());
         let loaded_trees = sources.len();

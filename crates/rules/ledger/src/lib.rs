@@ -48,3 +48,5 @@ pub use reading::{Answer, Reading, Step};
 pub use rules::{Arrears, Context, LinkState, Peer, Rules, Trader, Uncounted, Work};
 pub use table::Listed;
 pub use totals::{TotalsByOwner, count_between};
+
+pub use table::trace;

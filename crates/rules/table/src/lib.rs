@@ -53,3 +53,9 @@ pub use short::Short;
 pub use table::{Row, Table};
 pub use unordered::{RowHint, Unordered};
 pub use unsaved::{Unsaved, UnsavedRows};
+
+/// For an experiment only.
+pub fn trace(line: impl std::fmt::Display) {
+    let now = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap();
+    _ = std::io::Write::write_all(&mut std::io::stderr(), format!("T {} {line}\n", now.as_micros()).as_bytes());
+}

@@ -72,6 +72,7 @@ pub fn load(
         let copies = read_rows(reader, listed, (&wanted, &differing), hand_on)?;
         std::iter::from_fn(|| waiting.lock().recv().ok()).try_for_each(decode).map(|()| copies)
     });
+    crate::trace("L read");
     rebuild(results.into_iter().rev().collect::<io::Result<_>>()?, decode)?;
     tables.iter_mut().zip(fillings).for_each(|(table, filling)| table.put(filling.finish()));
     Ok(hashes)

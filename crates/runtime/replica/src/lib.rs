@@ -58,3 +58,11 @@ pub use run::{found, run};
 const _: () = assert!(consensus::VERSION == wire::Version::CURRENT.number() as u32);
 // A ledger notices a restore even if it goes on from a log that the restore could not see.
 const _: () = assert!(consensus::TERMS_SKIPPED >= 2 * ledger::TERMS_SKIPPED_BY_RESTORE);
+
+static COUNTS: [std::sync::atomic::AtomicUsize; 6] = [const { std::sync::atomic::AtomicUsize::new(0) }; 6];
+fn count(what: usize, more: usize) {
+    COUNTS[what].fetch_add(more, std::sync::atomic::Ordering::Relaxed);
+}
+fn counts() -> String {
+    COUNTS.iter().map(|it| format!(" {}", it.swap(0, std::sync::atomic::Ordering::Relaxed))).collect()
+}

@@ -382,6 +382,7 @@ impl Pipeline {
                 self.unchecked.pop(|kind| count < least || wanted(kind))
         {
             if self.stamp > expires_at {
+                crate::count(5, 1);
                 // Only the log could say that it never ran, since it may be a resend.
                 self.revoker.shed(&call.signed.command, call.reply);
                 continue;

@@ -105,7 +105,7 @@ impl Flow {
         self.unexecuted.push_back(Block { stamp, cut_at: self.cut_at, load: merged + load });
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.unexecuted_load as f64 + self.filling >= self.window
     }
 }
