@@ -266,8 +266,8 @@ impl<R: Rules> Ledger<R> {
 
     pub(crate) fn reindex(&mut self) -> io::Result<()> {
         thread::scope(|scope| {
-            let receipts = scope.spawn(|| self.receipts.reindex().and(self.sessions.reindex()));
-            self.rules.reindex().and(receipts.join().expect("indexing never panics"))
+            let receipts = scope.spawn(|| self.receipts.reindex().and(self.sessions.reindex()).inspect(|()| table::trace("L rcpt")));
+            self.rules.reindex().inspect(|()| table::trace("L rules")).and(receipts.join().expect("indexing never panics"))
         })
     }
 

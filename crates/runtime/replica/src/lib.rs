@@ -66,3 +66,6 @@ fn count(what: usize, more: usize) {
 fn counts() -> String {
     COUNTS.iter().map(|it| format!(" {}", it.swap(0, std::sync::atomic::Ordering::Relaxed))).collect()
 }
+
+static AHEAD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_AHEAD").is_some());
+static NORMAL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_NORMAL").is_some());

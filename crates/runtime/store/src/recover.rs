@@ -43,6 +43,7 @@ pub(crate) fn recover(
     options: Options,
     on_loss: OnLoss,
 ) -> Result<(Writer, Recovery)> {
+    trace("open");
     let folder = host.disk.folder(path)?;
     let lock = folder.lock().map_err(|error| match error.kind() {
         ErrorKind::WouldBlock => Error::InUse(path.to_owned()),
@@ -71,6 +72,7 @@ pub(crate) fn recover(
         folder.remove(name)?;
     }
     found.replay.sync_last_write()?;
+    trace("sync");
     let Found { replay: Replay { index, state, segments, mark, .. }, snapshot, names, .. } = found;
 
     let last_part = names.iter().filter_map(|name| part::number_in(name)).max().unwrap_or(0);
@@ -110,6 +112,7 @@ pub(crate) fn recover(
     if !is_postponed {
         writer.start(first_write)?;
     }
+    trace("opened");
     Ok((writer, recovery))
 }
 
@@ -155,8 +158,9 @@ impl Found {
         let names = folder.list()?;
         let numbers: Vec<u64> = names.iter().filter_map(|name| Segment::number_in(name)).collect();
         let (replay, checked) = thread::scope(|scope| {
-            let checking = scope.spawn(|| Checked::open(folder));
+            let checking = scope.spawn(|| Checked::open(folder).inspect(|_| trace("parts")));
             let replay = Replay::run(folder, &numbers, witnessed);
+            trace("log");
             (replay, checking.join().expect("checking never panics"))
         });
         let replay = replay?;
@@ -259,4 +263,9 @@ impl Found {
             self.replay.segments.clear();
         }
     }
+}
+
+fn trace(line: &str) {
+    let now = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap();
+    _ = std::io::Write::write_all(&mut std::io::stderr(), format!("T {} L {line}\n", now.as_micros()).as_bytes());
 }

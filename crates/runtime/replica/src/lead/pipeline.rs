@@ -338,7 +338,7 @@ impl Pipeline {
             // On a machine that is short of processors, new orders wait for the work already taken on.
             let has_orders =
                 commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
-            let priority = if has_orders { Priority::Low } else { Priority::Normal };
+            let priority = if has_orders && !*crate::NORMAL { Priority::Low } else { Priority::Normal };
             let own = node.clone();
             self.batches.push_back(node.host.compute_at(priority, move || {
                 let asked = Asked::send(&own, commands.iter().map(|it| &**it));
