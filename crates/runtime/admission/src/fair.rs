@@ -17,7 +17,8 @@ pub const HEAD_START: VirtualTime = 256 * STEP;
 pub struct Schedule<K> {
     /// It is apart from the `rest`, so a schedule of one needs no memory of its own.
     first: Option<(Slot, K)>,
-    rest: BTreeMap<Slot, K>,
+    /// Each with its start. The keys are short, since a search in a long queue waits for memory.
+    rest: BTreeMap<Rank, (Halves, K)>,
     /// Where the work of a sender that has been quiet starts.
     earliest: VirtualTime,
     inserted: u64,
@@ -29,6 +30,25 @@ pub struct Slot {
     pub finish: VirtualTime,
     number: u64,
     pub start: VirtualTime,
+}
+
+/// A [`VirtualTime`] that needs no padding.
+type Halves = (u64, u64);
+/// A [`Slot`]'s finish and number, which order it.
+type Rank = (Halves, u64);
+
+fn halves(time: VirtualTime) -> Halves {
+    ((time >> u64::BITS) as u64, time as u64)
+}
+
+fn whole((high, low): Halves) -> VirtualTime {
+    VirtualTime::from(high) << u64::BITS | VirtualTime::from(low)
+}
+
+impl Slot {
+    fn rank(self) -> Rank {
+        (halves(self.finish), self.number)
+    }
 }
 
 impl<K> Default for Schedule<K> {
@@ -47,14 +67,18 @@ impl<K: Copy> Schedule<K> {
             Some((first, _)) if first < slot => Some((slot, sender)),
             _ => self.first.replace((slot, sender)),
         };
-        self.rest.extend(later);
+        self.rest.extend(later.map(|(slot, sender)| (slot.rank(), (halves(slot.start), sender))));
         slot
     }
 
     pub fn remove(&mut self, slot: Slot) {
         match self.is_first(slot) {
-            true => self.first = self.rest.pop_first(),
-            false => _ = self.rest.remove(&slot),
+            true => {
+                self.first = self.rest.pop_first().map(|((finish, number), (start, sender))| {
+                    (Slot { finish: whole(finish), number, start: whole(start) }, sender)
+                })
+            }
+            false => _ = self.rest.remove(&slot.rank()),
         }
     }
 
@@ -71,7 +95,7 @@ impl<K: Copy> Schedule<K> {
     }
 
     pub fn senders(&self) -> impl Iterator<Item = K> {
-        self.first.iter().map(|(_, sender)| sender).chain(self.rest.values()).copied()
+        self.first.iter().map(|(_, sender)| sender).chain(self.rest.values().map(|it| &it.1)).copied()
     }
 
     pub fn earliest(&self) -> VirtualTime {

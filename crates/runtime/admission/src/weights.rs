@@ -8,6 +8,8 @@
 //! A command that is unchecked may name anyone. So it waits by its connection, and its account pays for
 //! the turn only when that is [confirmed](Weights::confirm).
 
+use std::hint::black_box;
+
 use foldhash::HashMap;
 use slab::Slab;
 use wire::Usd;
@@ -148,6 +150,18 @@ impl Weights {
     /// The sender whose turn it is, and then the first of each later flow.
     pub fn first_senders(&self) -> impl Iterator<Item = usize> {
         self.schedule.senders().filter_map(|id| Some(self.flows[id].signers.first()?.1))
+    }
+
+    /// Reads a payer's entries, and changes nothing.
+    pub fn warm_payer(&self, connection: u64, trader: Option<Trader>) {
+        let payer = Payer::of(connection, trader);
+        black_box((self.flow_of.get(&(connection, payer)), self.payers.get(&payer)));
+    }
+
+    /// The same for the flow of a `place`.
+    pub fn warm_flow(&self, place: Place) {
+        let flow = &self.flows[place.flow];
+        black_box((flow.connection, flow.slot, flow.signers.first()));
     }
 
     /// Queues a sender for a command of that many `steps`. If it has just been `served`, the new turn

@@ -5,6 +5,7 @@
 //! place in its sender's queue.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
 
 use foldhash::{HashMap, HashSet};
 use slab::Slab;
@@ -151,6 +152,40 @@ impl<T> Senders<T> {
                 .get(sender)
                 .map_or(0, |it| self.queues[*it].bytes[kind as usize]),
         }
+    }
+
+    /// Reads what a push or an identification will need for each of these `senders`. A long queue is
+    /// not in the cache, and in short loops its misses overlap.
+    pub fn warm(&self, senders: impl Iterator<Item = (Sender, Option<Trader>)> + Clone) {
+        let queues = senders.clone().filter_map(|(sender, _)| self.queue_of.get(&sender));
+        self.warm_queues(&Vec::from_iter(queues.copied()));
+        for weights in self.weights.iter().filter(|it| !it.is_empty()) {
+            senders.clone().for_each(|(sender, trader)| weights.warm_payer(sender.0, trader));
+        }
+    }
+
+    fn warm_queues(&self, queues: &[usize]) {
+        let ends = |at: &usize| (self.queues[*at].first, self.queues[*at].place);
+        for (first, place) in Vec::from_iter(queues.iter().map(ends)) {
+            black_box((self.commands[first].ticket, self.commands[first].later));
+            place.inspect(|(kind, place)| self.weights[*kind as usize].warm_flow(*place));
+        }
+    }
+
+    /// The same for what these queues' senders need as they leave.
+    fn warm_leaving(&self, queues: &[usize]) {
+        self.warm_queues(queues);
+        for queue in queues.iter().map(|at| &self.queues[*at]) {
+            let sender = self.commands[queue.first].ticket.sender;
+            black_box(self.queue_of.get(&sender));
+            queue.place.inspect(|(kind, _)| self.weights[*kind as usize].warm_payer(sender.0, queue.trader));
+        }
+    }
+
+    /// The same for about the next `count` turns.
+    pub fn warm_next(&self, count: usize) {
+        let next = self.weights.iter().flat_map(|it| it.first_senders().take(count / KINDS));
+        self.warm_leaving(&Vec::from_iter(next));
     }
 
     /// Since when the oldest order that may be shed has waited.
@@ -302,6 +337,7 @@ impl<T> Senders<T> {
         if old.is_empty() {
             return vec![];
         }
+        self.warm_leaving(&Vec::from_iter(old.iter().map(|(_, id)| self.commands[*id].queue)));
         let first = self.weights.iter().flat_map(|it| it.first_senders().take(NEXT_UP));
         let (next_up, mut shed) = (Vec::from_iter(first.map(|it| self.queues[it].first)), vec![]);
         for ((since, number), id) in old {
