@@ -69,3 +69,30 @@ That was not traced. Two hosts took 1.8 and 3.9 threads from followers meanwhile
 1. **Eight threads are four cores,** and a leader needs about 3.5 threads beside execution. Signature checks, sending the log and shedding would have to leave its machine, or cost half as much.
 2. **Execution.** A quiet follower needs half of each second for a quarter of the orders and all of the liquidation. All orders would take it past a whole second.
 3. **Clients or gateways that wait for a replica that is cut off.** Trace this first, on one machine with a partition.
+
+## The rate that holds
+
+The last rate that passed, 175,000 orders a second, is from one run before there were observers. One machine cannot give the venue's replicas eight threads each, so the same 16 machines must say:
+
+1. What is the largest scale of `worst-day` that passes three times of three now?
+2. At full size, with a follower paused for 2 s, how long after the venue's commit does a trader see its margin?
+
+These are of `80a5ce8d`, in the order run, on another set of machines with IFMA. Every audit was clean.
+
+| Scenario | Passes | Served, % | Lock to margin p50; p99, ms | Order p50; p99, ms | Cancel p99, ms | Slowest seizure, ms | Most threads stolen: venue; collateral |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `worst-day --scale 0.5` | Yes | 100 | 54; 213 | 29; 85 | 88 | 807 | 1.3; 3.3 |
+| The same | Yes | 100 | 44; 120 | 20; 70 | 71 | 655 | 0.6; 1.3 |
+| The same | **No** | 100 | 42; 91 | 27; **252** | **184** | 786 | 0.6; 1.3 |
+| `worst-day`, with a follower paused for 2 s | **No** | **65.1** | 63; 247 | 66; **358** | **422** | 1,458 | 0.5; 1.3 |
+| `worst-day --scale 0.4` | **No** | **98.3** | 34; 96 | 18; **246** | **193** | 1,573 | 1.2; 0.8 |
+| The same | **No** | 100 | 35; **295** | 22; 65 | 61 | 647 | 1.8; 1.4 |
+| The same | **No** | 100 | 35; 235 | 20; **166** | **140** | 664 | 1.6; 1.6 |
+| `cascade` | Yes | 100 | 34; 69 | 30; 77 | 72 | 602 | 0.5; 2.7 |
+| The same | Yes | 99.95 | 44; 426 | 33; 1,155 | 418 | 713 | 1.1; 3.6 |
+| The same | Yes | 100 | 32; 91 | 18; 72 | 79 | 528 | 0.9; 2.8 |
+
+**No scale that was tried passed three times.** At 250,000 orders a second every order was served in all three runs, and two kept every limit. The smaller scale did worse, so the hosts decide these tails more than the load does. None of the failures was traced.
+
+At full size, 340,000 to 410,000 orders a second were served until the breaches began, and as few as 57,000 at their height. From the venue's block to the trader, the mean lock took 40 ms and the slowest 1% took 56.
+Those stages compare different machines' clocks, which differ by about 20 ms, as the calm runs show. So they neither show nor refute a p99 of 50 ms.

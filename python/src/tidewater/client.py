@@ -21,11 +21,12 @@ from .errors import LockReturned, Refused, TidewaterError, Unreachable, reading_
 from .files import whole_file
 from .gate import Attested, Backlog, Gate, Redeemed, Slot
 from .history import PAGE_SIZE, OnGap, Pages, past_fill, period_query, refuse_gap, write_statement
-from .keys import SecretKey, public_key, usable_key
+from .keys import public_key, usable_key
 from .orders import reference
 from .proofs.reads import ProvenReads
 from .reads import ALL, Reads
 from .results import results_in
+from .signers import Signer
 from .sockets import Sockets
 from .transport import Incomplete, Transport, json_reader, pauses
 from .trust import Trust
@@ -82,7 +83,7 @@ class AsyncClient:
     def __init__(
         self,
         gateways: str | Sequence[str],
-        key: SecretKey | None = None,
+        key: Signer | None = None,
         *,
         account: str | None = None,
         deployment: str | os.PathLike[str] | None = None,
@@ -820,6 +821,14 @@ class AsyncClient:
     async def sign(self, ledger: int, action: Json) -> Json:
         """Makes a new command. Save the result first to be able to `resend` it after a crash."""
         return await self._commands.sign(ledger, action, uptime())
+
+    async def draft(self, ledger: int, action: Json, life: Duration = "24h") -> Json:
+        """An unsigned command that can be signed elsewhere, and given to `resend`, within `life`.
+
+        It is for this client's key, or else its `account`. It runs at most once, and never after
+        its ledger is restored. `describe` puts it in words.
+        """
+        return await self._commands.draft(ledger, action, microseconds(life))
 
     async def resend(self, signed: Json) -> Json:
         """Sends a signed command until it has a result. However often, it runs at most once."""
