@@ -167,8 +167,11 @@ impl Venue {
                     (self.world.fetches(asset, units), self.world.scene.price(asset));
                 fetches - fetches.share(wide(reported), wide(price))
             }
-            // A pause can keep a price old although it is being reported.
-            _ if is_unpriced(asset) && self.sweep.pause.is_none() => {
+            // A pause, or a wait for other prices, can keep a price old although it is being reported.
+            _ if is_unpriced(asset)
+                && self.sweep.pause.is_none()
+                && !self.reports.is_fresh(Priced::Asset { asset }, &self.world.terms) =>
+            {
                 self.world.fetches(asset, units)
             }
             _ => ZERO,

@@ -319,7 +319,12 @@ impl Bounds {
 
     /// Cash that pays a relative's debt escapes any write-down, so none moves in a deficit.
     fn transfers_dodge_nothing(&mut self, change: &Change) {
-        let value = change.before.risk.fund_value;
+        // A block's write-down comes before its commands.
+        let shared = change.events.iter().filter_map(|it| match it {
+            Event::WriteDown { loss, .. } => Some(*loss),
+            _ => None,
+        });
+        let value = change.before.risk.fund_value + shared.sum::<Usd>();
         let is_fair = value >= Usd::ZERO || !change.has(|it| sender_of_cash(it).is_some());
         require!(self, is_fair, "transfer: cash moved while the fund was worth {value}");
     }

@@ -155,10 +155,13 @@ fn the_histories_that_once_failed_pass() {
         (&history::LATE_FALLS, 75),
         (&CRASHES, 49),
         (&CRASHES, 83),
+        (&FAMILIES, 75),
     ] {
         let result = run(mix, Setup::NO_OVERTIME, seed, &Vec::from_iter(0..STEPS), false);
         assert_eq!(result.err(), None, "seed {seed}");
     }
+    let result = run(&COLLAPSES, Setup::SHORT_OVERTIME, 473, &Vec::from_iter(0..STEPS), false);
+    assert_eq!(result.err(), None);
 }
 
 #[test]
