@@ -55,6 +55,7 @@ Clients and tools:
 - The clients' marked reports only served the activation of version 4, which no leader does now.
 - `--found` may set a sound folder aside during a read error.
 - With no leader at the venue, a gateway whose clock is slow may repeat the ids of a history that has just stopped.
+- Seed 149 of the money search's `only_an_outage_of_a_window_leaves_bad_debt` fails. [By its trace](money-search.md#version-6-with-a-sharded-follower-and-a-restart), the check is stricter than the rule.
 
 ## Checks that are looser than the rule
 

@@ -2,6 +2,17 @@
 
 [Performance](../docs/performance.md) has the current figures. This page is about the goals that are missed [even on a quiet host](quiet-host.md), but for its last section. It is where the time goes in each, what was tried, and what it would take.
 
+## The engine's goals in 0.5.0
+
+The later sections are about earlier releases.
+
+| Goal | The trace, the designs and what binds |
+| --- | --- |
+| Half of 0.4.0's time in the late crash | [Two attempts at shorter paths](shorter-paths.md), and [a shorter breach](shorter-breaches.md). The count of instructions binds, and [on four threads](threads.md#four-threads-on-a-quiet-machine) so does serial work. A new layout and money in 64 bits were estimated, and not built |
+| `cascade`'s orders, on one machine | [A trace, and two sets of switches](why-a-crash-sheds.md). Cuts and the last ten seconds of the slide bind |
+| `worst-day`, with a machine for each replica | [Runs before and after the work on the engine](worst-day-with-feed-servers.md). The leader's machine binds |
+| `worst-day --scale 0.5` and `fivefold`, on one machine | Neither has a trace of this engine. The last are of [an earlier release](orders-served.md#what-still-binds-in-worst-day) and of [the serial venue](#one-thread) |
+
 ## Each stage beside its floor
 
 `bench/stages.py` over 8 s of `steady`, at `0bf6d47`, on a Zen 5 whose host was busy. Times are means in milliseconds, for the

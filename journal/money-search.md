@@ -87,6 +87,28 @@ awaited, and 146,121 prices in doubt, 53,978 graces, 13,207 lapse closes, 11,753
 Under version 6, 2 of 150 histories of a crash corrected a write-down by the wrong amount, and the audit caught both. A suspect mark can be accepted at the mildest of its reports and stay in doubt, and its sweep closes positions.
 The venue kept one list of sizes for each account, so a second write-down replaced those that the first had gone by. Each share now has its own.
 
+## Version 6, with a sharded follower and a restart
+
+The aim was 20,000 clean histories, which is 910 of each of the 22 mixes. **It was missed:** 15,210 ran, on about three cores of a busy machine, and five of them failed.
+
+| Commit | Mixes | Histories | Failed |
+| --- | --- | --- | --- |
+| `64e0e6ee` | Ten, with 910 each | 9,100 | 2 |
+| `d52d4393`, whose venue has the same money rules | Collapses in overtime, with 910, and eight more with 650 each | 6,110 | 3 |
+| `64e0e6ee` | Faults without overtime, dead marks, and late falls without overtime | Stopped unfinished with no failure, and not counted | |
+
+By their traces, the venue kept its rules in all five. The first four pass since their checks were changed, and are in `the_histories_that_once_failed_pass`. The rest were not run again after those changes, which only excuse more.
+
+| History | What the check had left out |
+| --- | --- |
+| Power cuts, 459 | Further units are held only from sealed claims, and a grace seals none |
+| Collapses, 655 | The audit expected a wait for the book. Unconfirmed cash from a sealed claim makes a liquidation a lapse's, which the venue's README did not say either |
+| Collapses in overtime, 473 | The audit gave added units no solvency while their price was old. It was being reported, and only waited for other prices |
+| Families, 75 | A transfer came after the write-down in its own block |
+| Lags, 149. **It still fails** | A sealed claim that has no time left for a seizure to land does not stand in for one on a dark link. The check expects that, for 7 cents |
+
+The audit's tests of wrong venues all pass with those changes. No mix has a short reserve, which [other random histories](short-reserves.md#an-independent-check) cover.
+
 ## Work in a block
 
 - Restaging adds up an account's claims that change stage together, up to its 50,000 live liens on a ledger. That cannot stop halfway,
