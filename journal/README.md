@@ -88,6 +88,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Smaller cuts, made between blocks](short-rows.md)
 - [Pacing the snapshots](pacing-snapshots.md)
 - [Writing less](writing-less.md): differences, a compressed log and lazy observers
+- [Hashing ahead of the cut](hashing-ahead.md): early passes, and what binds the lock, orders, cores and the disk
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)
@@ -108,6 +109,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Serving the crash again](recovering-from-overload.md)
 - [Making a shed order's refusal final](revoking-shed-orders.md)
 - [Making overload cheap, with sessions and windows](cheap-overload.md)
+- [Restarting the venue in a crash](restarting-in-a-crash.md)
 - [Final refusals in one commit, and a client that starved its own orders](final-refusals.md)
 - [Where an overloaded venue keeps its queue](where-to-queue.md)
 - [One queue with turns](one-queue-with-turns.md)
@@ -194,6 +196,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Scenarios that had never been run](new-scenarios.md)
 - [Checking the promises from outside](independent-check.md)
 - [Checking every promise of 0.3.0](checking-every-promise.md)
+- [Checking the promises of 0.5.0](checking-the-release.md)
 - [Trying to break revocations, moves and early credits](breaking-the-last-protocols.md)
 - [Trying to break signed answers and reopening](breaking-signed-answers-and-reopening.md)
 - [Trying to break overtime and stops](breaking-overtime-and-stops.md)

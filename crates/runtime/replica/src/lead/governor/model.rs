@@ -37,6 +37,8 @@ struct Setup {
     /// What each follower also takes to check a command or a proof.
     checks: [u64; 4],
     pressure: f64,
+    /// What each block reports.
+    arrears: Arrears,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -100,6 +102,7 @@ impl Setup {
             followers: [(100, round_trip / 2); 4],
             checks: [0; 4],
             pressure,
+            arrears: Arrears::None,
         }
     }
 
@@ -177,7 +180,7 @@ impl Setup {
                 }
                 items += 1;
                 steps[class as usize] += self.item(class).0;
-                Some(Size { steps: self.item(class).0 as usize, bytes: 0, markup: 1.0 })
+                Some(Size { steps: self.item(class).0 as usize, markup: 1.0 })
             });
             steps[Class::Background as usize] = if has_background { allowance.into() } else { 0 };
             let time = Class::VARIANTS.iter().map(|it| steps[*it as usize] * self.item(*it).1);
@@ -188,7 +191,8 @@ impl Setup {
             }
             let [prices, proofs, backlog, background, cancels, orders] = steps.map(|it| it as u32);
             let (commands, messages) = (prices + cancels + orders, proofs + backlog);
-            let work = Work { commands, messages, background, ..Work::default() };
+            let work =
+                Work { commands, messages, background, arrears: self.arrears, ..Work::default() };
             commits.push_back(now + self.round_trip);
             let replicas =
                 [((100, 0), 0)].into_iter().chain(self.followers.into_iter().zip(self.checks));
@@ -272,6 +276,18 @@ fn busy_classes_share_the_thread_by_weight_and_light_ones_are_taken_at_once() {
         assert!(outcome.busy() >= 95, "{setup:?} {outcome:?}");
         let bound = 2 * outcome.longest_block;
         assert!(outcome.item_wait <= bound, "{setup:?} {outcome:?}");
+    });
+}
+
+#[test]
+fn half_a_second_of_backlog_runs_within_two_while_liquidation_catches_up_beside_floods() {
+    for_seeds(|mut setup| {
+        (setup.loads, setup.arrears) = ([Load::Endless; CLASSES], Arrears::Liquidation);
+        setup.loads[..=Class::Proofs as usize].fill(Load::Light(5_000));
+        let outcome = setup.run();
+        let percent = |class: Class| 100 * outcome.time[class as usize] / (END - SETTLED);
+        assert!(percent(Class::Backlog) >= 25, "{setup:?} {outcome:?}");
+        assert!(percent(Class::Background) >= 48, "{setup:?} {outcome:?}");
     });
 }
 
@@ -391,7 +407,7 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
         steps = [0; CLASSES];
         governor.cut(demand, Stamp(now), now, |class| {
             matches!(class, Class::Cancels | Class::Orders).then(|| steps[class as usize] += 1)?;
-            Some(Size { steps: 1, bytes: 0, markup: 1.0 })
+            Some(Size { steps: 1, markup: 1.0 })
         });
         let [.., cancels, orders] = steps;
         governor.committed(now);
@@ -408,11 +424,11 @@ fn orders_that_each_meet_a_hundred_makers_get_no_more_time_than_cancels() {
 fn while_execution_is_overdue_only_a_proof_calls_for_a_block() {
     let relaxed = Demand { any: true, ..Demand::default() };
     let (hurried, mut governor) = (Demand { hurried: true, ..relaxed }, Governor::new(0, true));
-    let long = Size { steps: 10_000, bytes: 0, markup: 1.0 };
+    let long = Size { steps: 10_000, markup: 1.0 };
     governor.cut(relaxed, Stamp(0), 0, |class| (class == Class::Orders).then_some(long));
     governor.committed(0);
     assert_eq!([relaxed, hurried].map(|it| governor.due(it, 100_000)), [None, Some(1_000)]);
-    let mut proof = Some(Size { steps: 10, bytes: 0, markup: 1.0 });
+    let mut proof = Some(Size { steps: 10, markup: 1.0 });
     governor
         .cut(hurried, Stamp(100_000), 100_000, |class| proof.take_if(|_| class == Class::Proofs));
     assert!(proof.is_none());
@@ -445,7 +461,7 @@ fn late_orders_that_are_quick_to_execute_are_not_held_to_one_full_block_in_each_
         let (is_loaded, mut commands) = (block >= 2_000, 0);
         governor.cut(demand, Stamp(now), now, |class| {
             (is_loaded && class == Class::Orders).then(|| commands += 1)?;
-            Some(Size { steps: 1, bytes: 0, markup: 1.0 })
+            Some(Size { steps: 1, markup: 1.0 })
         });
         let took = 150 + u64::from(commands);
         governor.committed(now);
