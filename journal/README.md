@@ -203,6 +203,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Seeds, fuzzing, old scripts, a soak and packages for 0.3.0](checks-of-0.3.0.md)
 - [Three jobs, from the docs alone](three-jobs.md)
 - [First tasks in 0.3.0, from the docs alone](first-tasks-in-0.3.0.md)
+- [First tasks in 0.5.0, from the docs alone](first-tasks-in-0.5.0.md)
 
 ## Measurements
 
