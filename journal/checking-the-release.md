@@ -58,12 +58,25 @@ Each run also records how busy its cores were. They were full for a third of the
 **The judge objected to all 61 doctored records.** Each spoils one thing, such as a repeated update, a fill that every feed lost, a deposit that was credited twice or a payout in a shortfall.
 They cover under a third of its 170 kinds of check, and at least one kind for each row above.
 
+## On later commits
+
+Some runs were repeated with new seeds as fixes came in. Two harsher ones were added: power cuts and lost disks with doubts and short liens, and faults of feeds under a flood.
+
+| Commit | Runs | Commands | Proofs over 2 s | Verdict |
+| --- | --- | --- | --- | --- |
+| d92b2306 | Overload, feeds, upgrade and the two harsher ones | 194,986 | 2 of 5,222 | No wrong answer. [One answer was slow](#what-it-found) |
+| e7f807cb | Overload and faults | 73,760 | 2 of 1,980 | Held |
+
 ## What it found
 
 **A gateway's own resend can reorder commands with random request ids.** In one of 26,398 commands, an order on a WebSocket ran five blocks after its cancel, and its sender saw no 429.
 The gateway's connections to the venue were being reset, and the leader had shed another quiet trader's order 4 ms earlier. So the refusal was probably lost, and the gateway sent the order again.
-Twelve more resets under a flood did not repeat it. [Counted ids](barring-overtaken-orders.md) exist for this case, and the libraries use them. The manual spoke only of a client's own resends, and now names the gateway's.
+A later overload repeated it four times. Three of those were traced, and were again during resets. With no flood, twelve resets reordered none of 16,052 commands.
+[Counted ids](barring-overtaken-orders.md) exist for this case, and the libraries use them. The manual spoke only of a client's own resends, and now names the gateway's.
 The judge excuses this only for random ids, through a gateway, in a flood and during a fault.
+
+**One answer took 6 s in an overload,** just after resets of the leader's connections. The command had run within 0.1 s, and its signer's new commands took 50 ms. A resend by that signer also went unanswered for 3 s.
+The cause was not established. A gateway that resends a command which is then shed must look up its outcome, which may explain the first. The cores were full for 46% of that run, and the known issues list slow answers through a starved gateway.
 
 `checker/` judged feeds and histories while their servers took no faults. It now kills an observer of each ledger and both feed servers, and pauses a feed server.
 
@@ -75,6 +88,7 @@ The judge excuses this only for random ids, through a gateway, in a flood and du
 | Two fills were at a price in doubt | Operators changed the reporters later in the same block, which makes every price old |
 | 261 proofs landed before they were sent, five releases ran late, and credit showed too soon after a power cut | A short power cut left the venue's clock 1.4 s ahead, as documented. The judge now measures each term's lead |
 | A command took 2.6 s while only its gateway's path to the leader was cut | The judge's limit of 2.5 s is in no document. Gateways of 0.4.0 took 2.5 to 9.8 s under that fault. Its limit for this one fault is now 5 s |
+| 22 seizures had no value | They held units during a doubt, as specified. The judge now requires that doubt |
 | 80 signed results did not verify | The judge had edited their text, to compare two releases' wording |
 
 Two doctored records were missed at first, since they were spoiled wrongly. One of them showed that nothing checked the orders that were acknowledged on the binary stream, and now those on lasting connections are checked.
