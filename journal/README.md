@@ -144,6 +144,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Signed answers](signed-answers.md)
 - [Signed answers in Python and TypeScript](signed-answers-in-the-clients.md)
 - [Outside signers and saved commands](outside-signers.md)
+- [Trying to break saved commands](breaking-saved-commands.md)
 - [Feed servers, and feeds that cannot collapse](feed-servers.md)
 - [What a crowd costs gateways, feed servers and replicas](cost-of-a-crowd.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
