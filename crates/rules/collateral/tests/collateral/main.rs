@@ -7,5 +7,6 @@ mod limits;
 mod meddling;
 mod overtime;
 mod saved;
+mod saved_histories;
 mod sub_accounts;
 mod world;

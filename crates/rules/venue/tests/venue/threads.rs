@@ -6,9 +6,11 @@ use std::thread;
 use ledger::Rules;
 use runner::{Runner, Threads};
 use table::{Changes, Digest, Part, RowHashes};
+use tidewater_venue::Venue;
 use wire::*;
 
-use crate::histories::History;
+use crate::desk::{Desk, key, reload};
+use crate::histories::{History, TRADERS};
 
 const SEEDS: u64 = 3;
 const BLOCKS: usize = 60;
@@ -17,7 +19,16 @@ const DRAWS: usize = 12;
 /// A cut copies this many rows after each block, so that shards write to rows that it is owed.
 const ROWS_PER_BLOCK: usize = 5;
 
-/// For each block, a hash of all that it did, of the state, and of the rows that cuts have saved.
+/// What each trader has at stake in `venue`, for its own account and for each other's.
+fn stakes(desk: &Desk, venue: &Venue) -> Vec<u64> {
+    let stake = |signer, account| {
+        let action = Action::DeadMansSwitch { account: Some(key(account)), after: None };
+        venue.stake(&desk.command((key(signer), action)))
+    };
+    TRADERS.iter().flat_map(|signer| TRADERS.map(|account| stake(*signer, account))).collect()
+}
+
+/// For each block, a hash of all that it did, the state, the stakes, and the rows that cuts have saved.
 fn digests(runner: &Runner, seed: u64) -> Vec<Digest> {
     let mut history = History::new(seed, false);
     (history.desk.shadow, history.desk.runner) = (None, runner.clone());
@@ -37,8 +48,8 @@ fn digests(runner: &Runner, seed: u64) -> Vec<Digest> {
         batch.store(&mut hashes, &mut saved).unwrap();
         let rows = cut.take_if(|it| it.is_finished()).map(|_| hashes.digest(Digest::default()));
 
-        let steps = desk.work.steps();
-        table::hash_of(&encode(&(outcomes, &desk.events, &desk.sent, steps, &desk.venue, rows)))
+        let (steps, state) = (desk.work.steps(), (&desk.venue, stakes(desk, &desk.venue)));
+        table::hash_of(&encode(&(outcomes, &desk.events, &desk.sent, steps, state, rows)))
     };
     (0..BLOCKS).map(|_| block()).collect()
 }
@@ -58,4 +69,22 @@ fn every_number_of_threads_and_shards_gives_the_same_blocks_states_and_cuts() {
         }
     };
     thread::scope(|scope| [1, 2, 3, 7].map(|threads| _ = scope.spawn(move || check(threads))));
+}
+
+#[test]
+fn a_restart_changes_no_stake() {
+    let mut seen = std::collections::BTreeSet::new();
+    for seed in crate::histories::seeds() {
+        let mut history = History::new(seed, seed % 3 == 0);
+        history.desk.shadow = None;
+        for _ in 0..BLOCKS {
+            let (after, actions) = history.draw();
+            let desk = &mut history.desk;
+            desk.block_after(after, actions);
+            let before = stakes(desk, &desk.venue);
+            assert_eq!(stakes(desk, &reload(&desk.venue)), before);
+            seen.extend(before);
+        }
+    }
+    assert!(seen.len() > BLOCKS, "the stakes hardly moved");
 }
