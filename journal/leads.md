@@ -53,12 +53,15 @@ Clients and tools:
 - A reporter that goes on reporting some prices and drops others is not named as silent.
 - `lock` and `top-up` learn from the feed how much the venue sent back, and the keeper then rests that asset for 10 minutes. A gateway can fake that.
 - The clients' marked reports only served the activation of version 4, which no leader does now.
+- Rows that someone has crafted on a replica's disk may overflow `count_reserved_legs`, and stop it while it loads.
 - `--found` may set a sound folder aside during a read error.
 - With no leader at the venue, a gateway whose clock is slow may repeat the ids of a history that has just stopped.
 - Seed 149 of the money search's `only_an_outage_of_a_window_leaves_bad_debt` fails. [By its trace](money-search.md#version-6-with-a-sharded-follower-and-a-restart), the check is stricter than the rule.
 
 ## Checks that are looser than the rule
 
+- While an old price is being reported, the audit's upper bound counts added units at that old price, and not at the reported one.
+- The audit excuses the wait for the book for any account with a lapsed claim and cash from a sealed one, even if it would be short without them.
 - The governor's test of a long search covers only a pause, and not paced background work.
 - Only the simulator's seed 39359 checks that an older base outlives a second restore.
 - Three tests of records went with the replicas' records, and have no direct successor: a disk that is full for a moment, no snapshot while stopping, and a torn write.

@@ -55,7 +55,7 @@ A model that had not written the rule read every path that checks margin, and tr
 | --- | --- |
 | Let only the short asset leave | Unsound. A part of a large lien that stays behind is the same state |
 | Refuse any that leaves the account barred | Sound, but an owner of two liens could never release the first |
-| **The other collateral must cover what is left, and the earlier locks then count as added** | Chosen. The owner could already reach that state by releasing and locking again. A false report liquidates nobody, since the position does not rest on those units |
+| **The other collateral must cover what is left, and the earlier locks then count as added** | Chosen. The owner could already reach that state by releasing and locking again. The position does not rest on those units then. But a second reader showed that it can after the mark has moved, and a false report then liquidates it. That is a known issue |
 
 No random history had a short reserve before. The venue's now do, beside a twin that restarts at every block, and so do the audit's. 500 of the audit's were clean.
 Those have no restores, which were only read, beside the existing test that a statement replaces the shares.

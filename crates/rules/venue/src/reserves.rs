@@ -8,6 +8,7 @@
 //!
 //! A withdrawal from behind a position adds risk too. So the account's other collateral must cover what is
 //! left, and those locks then count as [added](crate::collateral::falls), as if it had released and locked them.
+//! So if it comes to rest on them later, a further fall in the backed share can liquidate it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;

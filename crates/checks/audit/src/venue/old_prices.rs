@@ -25,6 +25,8 @@ struct OldPrice {
     reported: Option<Stamp>,
     /// The lowest and the highest median that it has had since.
     medians: Option<(Price, Price)>,
+    /// Whether a price may have been waiting when its market was halted.
+    outlasts_halt: bool,
 }
 
 impl Venue {
@@ -32,10 +34,13 @@ impl Venue {
         if doubt == Some(Doubt::Halted) {
             self.note_halt_in_a_wait(of);
             // A price that was waiting still comes into force, and no other does.
-            let none = OldPrice { since: None, reported: None, medians: None };
+            let none =
+                OldPrice { since: None, reported: None, medians: None, outlasts_halt: false };
+            let is_fresh = self.reports.is_fresh(of, &self.world.terms);
             let old = self.old_prices.each.remove(&of).map(|it| OldPrice {
                 since: None,
                 reported: it.reported.or(Some(self.now.stamp)),
+                outlasts_halt: it.medians.is_some() || is_fresh,
                 ..it
             });
             let old = if self.doubts.of(of) == Some(Doubt::Old) { old } else { Some(none) };
@@ -44,7 +49,7 @@ impl Venue {
         // A price that may have waited through a halt goes on waiting once its market reopens.
         let may_still_wait = doubt == Some(Doubt::Old)
             && self.doubts.of(of) == Some(Doubt::Halted)
-            && self.old_prices.each.get(&of).is_none_or(|it| it.medians.is_some());
+            && self.old_prices.each.get(&of).is_none_or(|it| it.outlasts_halt);
         if may_still_wait {
             return;
         }
@@ -67,7 +72,9 @@ impl Venue {
             let medians = is_paused.then_some((Price::ZERO, Price::MAX));
             let reported = is_paused.then_some(since);
             let since = (!was_suspect).then_some(since);
-            self.old_prices.each.insert(of, OldPrice { since, reported, medians });
+            self.old_prices
+                .each
+                .insert(of, OldPrice { since, reported, medians, outlasts_halt: false });
         }
     }
 

@@ -320,8 +320,11 @@ impl Bounds {
     /// Cash that pays a relative's debt escapes any write-down, so none moves in a deficit.
     fn transfers_dodge_nothing(&mut self, change: &Change) {
         // A block's write-down comes before its commands.
-        let shared = change.events.iter().filter_map(|it| match it {
-            Event::WriteDown { loss, .. } => Some(*loss),
+        let earlier = change.events.iter().take_while(|it| sender_of_cash(it).is_none());
+        let shared = earlier.filter_map(|it| match *it {
+            Event::Cash { account, reason: CashReason::WriteDown, change, .. } => {
+                (account != Key::FUND).then_some(-change)
+            }
             _ => None,
         });
         let value = change.before.risk.fund_value + shared.sum::<Usd>();

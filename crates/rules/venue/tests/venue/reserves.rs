@@ -205,6 +205,20 @@ fn a_release_that_sound_collateral_covers_leaves_the_rest_at_the_backed_share() 
     assert_closed_within_backing(desk);
 }
 
+/// A known issue: the withdrawal gave up the whole price, and the fall makes the position rest on those locks.
+#[test]
+#[should_panic = "liquidated on the signers' word"]
+fn a_false_report_liquidates_nobody_who_has_withdrawn() {
+    let (mut desk, [_, _, sound]) = long_in_a_shortage("5000");
+    desk.release('A', sound, None).unwrap();
+    desk.report_marks(&["91"]);
+    desk.wait(Span::seconds(2));
+    assert_eq!(desk.position('A'), n("100"));
+    back(&mut desk, "0");
+    desk.wait(Span::seconds(5));
+    assert_eq!(desk.position('A'), n("100"), "liquidated on the signers' word");
+}
+
 #[test]
 fn no_payout_or_transfer_leaves_a_position_on_the_missing_share() {
     let mut desk = usual();

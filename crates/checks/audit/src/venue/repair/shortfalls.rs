@@ -176,16 +176,16 @@ impl Venue {
             if !self.repairs.shortfalls.before.contains_key(&account) {
                 let (book, scene) = (self.book(account), &self.world.scene);
                 let fall = |asset| wide(scene.price(asset)) - wide(self.accepted_range(asset)[0]);
-                let fallen: Wide =
-                    book.claims.iter().map(|it| wide(it.amount).times(fall(it.asset))).sum();
                 // A lien that has ended by itself was lost to its owner's debt before the repair.
                 let proven = scene.bound(ledger).proven.max(height);
-                let has_ended = |it: &&Held| {
-                    it.lien.ledger == ledger && scene.end(it.lien, it.expiry) <= proven
-                };
-                let ended = book.claims.iter().filter(has_ended);
-                let ended: Wide = ended.map(|it| self.world.fetches(it.asset, it.amount)).sum();
-                let before = fallen + ended + book.rounding() - self.world.now().solvency(book).1;
+                let has_ended =
+                    |it: &Held| it.lien.ledger == ledger && scene.end(it.lien, it.expiry) <= proven;
+                let lost = book.claims.iter().map(|it| match has_ended(it) {
+                    true => self.world.fetches(it.asset, it.amount),
+                    false => wide(it.amount).times(fall(it.asset)),
+                });
+                let before =
+                    lost.sum::<Wide>() + book.rounding() - self.world.now().solvency(book).1;
                 self.repairs.shortfalls.before.insert(account, before.max(ZERO));
             }
         }
