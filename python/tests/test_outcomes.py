@@ -233,15 +233,21 @@ def test_a_gateway_cannot_choose_a_market_or_hide_a_lien(cluster, behind_liar):
 
 
 def test_the_collateral_is_what_an_honest_gateway_computes(cluster):
-    def both():
+    spans = {"time_left", "time_to_end", "renew_within"}
+    moving = {"ledgers": {"__all__": {"at"}}, "liens": {"__all__": {*spans, "link_fresh"}}}
+
+    def gateways():
         url = f"{cluster.url}/v1/accounts/{key.public}/collateral"
         with urllib.request.urlopen(url) as answer:
-            return client.collateral(), models.Collateral.model_validate(json.load(answer))
+            return models.Collateral.model_validate(json.load(answer))
+
+    def both_of_one_state():
+        """Free margin changes when a link or a price turns stale, which can come between reads."""
+        before, ours, theirs = gateways(), client.collateral(), gateways()
+        return before.margin == theirs.margin and (ours, theirs)
 
     def compare():
-        ours, theirs = both()
-        spans = {"time_left", "time_to_end", "renew_within"}
-        moving = {"ledgers": {"__all__": {"at"}}, "liens": {"__all__": {*spans, "link_fresh"}}}
+        ours, theirs = eventually(both_of_one_state)
         assert ours.model_dump(exclude=moving) == theirs.model_dump(exclude=moving)
         for one, other in zip(ours.liens, theirs.liens, strict=True):
             for name in spans:
