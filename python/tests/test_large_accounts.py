@@ -117,10 +117,14 @@ def start(*words, **options):
     return subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE, text=True, **options)
 
 
-def result_of(process):
+def output_of(process):
     printed = process.communicate(timeout=300)[0]
     assert process.returncode == 0
-    return json.loads(printed)
+    return printed
+
+
+def result_of(process):
+    return json.loads(output_of(process))
 
 
 def through(cluster, path):
@@ -192,9 +196,10 @@ def long_reads(cluster, large):
     reads = {
         "python": (cluster.url, lambda it: asyncio.run(follow_while_trading(cluster, large, it))),
         "typescript": (cluster.url, lambda it: result_of(typescript(cluster, large, it, "whole"))),
+        # Parsing its output here would stop the other threads, and their paths, for a second.
         "account": (
             stream_of(cluster),
-            lambda it: result_of(command_line(cluster, large, it, "account")),
+            lambda it: output_of(command_line(cluster, large, it, "account")),
         ),
         "keeper": (stream_of(cluster), lambda it: keep_until_topped_up(cluster, large, it)),
     }
@@ -210,8 +215,8 @@ def test_a_feed_reads_the_whole_account_once_while_commands_run(long_reads, clie
 
 
 def test_the_command_line_reads_the_whole_account_once(long_reads):
-    read, carried = long_reads["account"].result()
-    assert len(read["account"]["orders"]) == ORDERS and carried < 8 * MB
+    printed, carried = long_reads["account"].result()
+    assert len(json.loads(printed)["account"]["orders"]) == ORDERS and carried < 8 * MB
 
 
 def test_the_keeper_tops_up_and_blames_no_ledger(long_reads):
