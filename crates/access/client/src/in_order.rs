@@ -4,7 +4,7 @@
 //! On a busy thread the queue then never drains, and all later commands expire in it. This one wakes all
 //! that wait, in order. One that runs out of turn waits again, for the one before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::ops::{Deref, DerefMut};
 use std::task::{Poll, Waker};
@@ -21,7 +21,9 @@ pub(crate) struct InOrder<T> {
 #[derive(Default)]
 struct Line {
     /// By ticket. The first has the lock, or is about to.
-    places: BTreeMap<u64, Option<Waker>>,
+    places: BTreeSet<u64>,
+    /// Those that wait and have not been woken. They are kept apart, so that leaving never walks the whole line.
+    asleep: BTreeMap<u64, Waker>,
     next_ticket: u64,
     /// Those with earlier tickets have been woken together once.
     woken_below: u64,
@@ -44,15 +46,18 @@ impl<T> InOrder<T> {
     pub async fn lock(&self) -> Turn<'_, T> {
         let place = {
             let line = &mut *self.line.lock();
-            line.places.insert(line.next_ticket, None);
+            line.places.insert(line.next_ticket);
             line.next_ticket += 1;
             Place(&self.line, line.next_ticket - 1)
         };
         poll_fn(|context| {
-            let places = &mut self.line.lock().places;
-            let is_first = places.first_key_value().is_some_and(|(it, _)| *it == place.1);
-            places.insert(place.1, (!is_first).then(|| context.waker().clone()));
-            if is_first { Poll::Ready(()) } else { Poll::Pending }
+            let Line { places, asleep, .. } = &mut *self.line.lock();
+            if places.first() == Some(&place.1) {
+                asleep.remove(&place.1);
+                return Poll::Ready(());
+            }
+            asleep.insert(place.1, context.waker().clone());
+            Poll::Pending
         })
         .await;
         Turn { value: self.value.try_lock().expect("it is first in line"), place }
@@ -70,14 +75,13 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut wakers = vec![];
         {
-            let Line { places, next_ticket, woken_below } = &mut *self.0.lock();
+            let Line { places, asleep, next_ticket, woken_below } = &mut *self.0.lock();
             places.remove(&self.1);
-            let Some(mut next) = places.first_entry().filter(|it| *it.key() > self.1) else {
-                return;
-            };
-            wakers.extend(next.get_mut().take());
-            let unwoken = places.range_mut(std::mem::replace(woken_below, *next_ticket)..);
-            wakers.extend(unwoken.filter_map(|(_, it)| it.take()));
+            asleep.remove(&self.1);
+            let Some(next) = places.first().filter(|it| **it > self.1) else { return };
+            wakers.extend(asleep.remove(next));
+            let unwoken = asleep.split_off(&std::mem::replace(woken_below, *next_ticket));
+            wakers.extend(unwoken.into_values());
         }
         wakers.into_iter().for_each(Waker::wake);
     }
@@ -128,6 +132,18 @@ mod tests {
             tokio::spawn(async {}).await.unwrap();
         }
         assert_eq!(lock.if_free(|it| it.clone()), Some(Vec::from_iter(0..1_000)));
+    }
+
+    /// This would take hours if each walked the line as it left.
+    #[test]
+    fn a_million_that_each_begin_a_wait_and_give_up_leave_the_lock_free() {
+        let lock = InOrder::<()>::default();
+        let first = lock.lock().now_or_never().unwrap();
+        let mut line = Vec::from_iter((0..1_000_000).map(|_| Box::pin(lock.lock())));
+        assert!(line.iter_mut().all(|it| it.now_or_never().is_none()));
+        drop(first);
+        line.into_iter().for_each(|it| it.now_or_never().unwrap().prolong());
+        assert!(lock.if_free(|()| ()).is_some());
     }
 
     #[test]

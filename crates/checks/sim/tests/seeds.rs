@@ -62,6 +62,14 @@ fn a_seed_repeats_byte_for_byte() {
     assert_ne!(outcome.trace, other.trace);
 }
 
+/// A known issue: an observer that restarts while it takes a restored ledger's state can lose records.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
+#[should_panic = "to have every record"]
+fn an_observer_that_restarts_just_after_a_restore_has_every_record() {
+    assert_eq!(run(4300054).failure, None);
+}
+
 #[test]
 fn lagging_relays_and_a_ladder_of_liens_leave_no_bad_debt() {
     let cores = host::Host::real().threads.parallelism();

@@ -49,7 +49,11 @@ impl Venue {
         // A price that may have waited through a halt goes on waiting once its market reopens.
         let may_still_wait = doubt == Some(Doubt::Old)
             && self.doubts.of(of) == Some(Doubt::Halted)
-            && self.old_prices.each.get(&of).is_none_or(|it| it.outlasts_halt);
+            && self
+                .old_prices
+                .each
+                .get(&of)
+                .is_none_or(|it| it.outlasts_halt && it.medians.is_some());
         if may_still_wait {
             return;
         }

@@ -322,8 +322,8 @@ impl Bounds {
         // A block's write-down comes before its commands.
         let earlier = change.events.iter().take_while(|it| sender_of_cash(it).is_none());
         let shared = earlier.filter_map(|it| match *it {
-            Event::Cash { account, reason: CashReason::WriteDown, change, .. } => {
-                (account != Key::FUND).then_some(-change)
+            Event::Cash { account: Key::FUND, reason: CashReason::WriteDown, change, .. } => {
+                Some(change)
             }
             _ => None,
         });
