@@ -66,6 +66,7 @@ Some runs were repeated with new seeds as fixes came in. Two harsher ones were a
 | --- | --- | --- | --- | --- |
 | d92b2306 | Overload, feeds, upgrade and the two harsher ones | 194,986 | 2 of 5,222 | No wrong answer. [One answer was slow](#what-it-found) |
 | e7f807cb | Overload and faults | 73,760 | 2 of 1,980 | Held |
+| a725dbd1 | All nine | Not counted | Under 1% of 8,007 | 24 of 25 verdicts held, and all 61 doctored records were caught. Two reads through gateways took 3 s while new connections to the leader were dropped |
 
 ## What it found
 

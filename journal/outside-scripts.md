@@ -80,3 +80,8 @@ Each case in the review of the trading page and the dashboard has a test in a br
 a lapse, an account's own margin call, a stop's liquidation price, a stop that is too large, the size and time of an unknown outcome, the margin ratio and amounts on a phone, trails and expiry times, and the risk list's labels.
 
 Three tests are less direct than their cases. The amendment and the Close that fills in part alter the gateway's answers. The unknown outcome drops an answer, and does not pause the gateway for 35 s.
+
+## On a later commit
+
+At `a725dbd1`, with the same upgrade steps, all 31 scripts of the studies passed. Of the others, 249 ran in the time allowed, and 245 passed. Four failed in their set-up on a full machine, and three of those passed alone.
+`finds/proven/order-through-a-gateway-expires-early` failed its set-up again. It sees no command go by, probably because the command line now asks for a signed result although `TIDEWATER_TRUSTS_GATEWAY` is set.

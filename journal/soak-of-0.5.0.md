@@ -7,7 +7,7 @@ No soak has run at full size since records moved to observers, and rows began to
 1. Is the audit clean after an hour of the brief's load, with a random fault about every half minute?
 2. Do each role's memory and the voters' disks stay level?
 
-**Neither is answered for a whole hour at full load.** Both runs had a shared virtual machine of 32 threads with IFMA.
+**Neither is answered for a whole hour at full load.** Both runs had a shared virtual machine of 32 threads.
 
 ## Half an hour
 
