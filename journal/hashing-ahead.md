@@ -104,3 +104,14 @@ The slowest come in the same seconds as the slowest locks, when a block may hold
 
 **The disk: 239 to 249 MB/s in all twelve runs, against 150.** No switch here was meant to change it, and no new design was tried. [Writing less](writing-less.md) has the trace and the designs.
 By its table, removing the observers' writes altogether would leave about 157. So the goal needs both smaller records and smaller logs or parts, and each of those is a new format.
+
+## The built form
+
+`e7f807cb` ran `cascade` three times. The lock's p99 was 208 ms with 5.9 cores stolen, 59 with 1.1, and 32.5 with none. Release 0.4.0 ran in turn with it, but a slip in the script lost its figures.
+
+| Late crash, µs an order with the frame | Version 5 | Version 6 |
+| --- | --- | --- |
+| One thread | 2.47; 2.44; 2.41 | 1.82; 1.79; 1.79 |
+| Four | 1.55; 1.56; 1.52 | 1.20; 1.21; 1.13 |
+
+That benchmark ran just after the quiet drill. Each version replays what the same generator made for it.
