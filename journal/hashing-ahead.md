@@ -115,3 +115,31 @@ By its table, removing the observers' writes altogether would leave about 157. S
 | Four | 1.55; 1.56; 1.52 | 1.20; 1.21; 1.13 |
 
 That benchmark ran just after the quiet drill. Each version replays what the same generator made for it.
+
+These are the three drills of `e7f807cb`. The first failed.
+
+| | Three runs | Goal |
+| --- | --- | --- |
+| Cores stolen by the host | 5.9; 1.1; 0 | |
+| **From a lock to usable margin, p99, ms** | **208; 59; 32.5** | 30 |
+| Its median, ms | 66; 19; 11.5 | |
+| Orders served, % | 73.7; 100; 100 | 99.9 |
+| `order_p99`, ms | 1,065; 78; 41 | 25 |
+| `cancel_p99`, ms | 1,028; 67; 34 | |
+| `seizure_max`, ms | 1,442; 643; 557 | 750 |
+| Cores of all of the product's processes | 17.3; 18.2; 18.5 | 10 |
+| Cores of the drill and its audit | 3.6; 3.3; 3.2 | 3 |
+| Written to disk, MB/s | 187; 242; 255 | 150 |
+| The largest process's peak memory, MB | 1,610; 1,654; 1,715 | 800 |
+
+`1fe76181` then ran in turn with release 0.4.0, each with its own drill, on a host that took some cores. Every audit was clean.
+
+| | 0.4.0 | `1fe76181` |
+| --- | --- | --- |
+| Runs that pass | 0 of 3 | 1 of 3 |
+| Seconds of a core stolen, loading included | 229; 48; 43 | 223; 35; 111 |
+| Orders served, % | 66.6; 94.8; 81.5 | 98.9; 100; 98.9 |
+| Lock p99, ms | 279; 322; 253 | 99; 67; 713 |
+| Order p99, ms | 1,024; 1,016; 1,024 | 909; 56; 971 |
+
+In the last run the slowest locks waited 402 ms for their home commit and 389 for the feed. That was not traced.

@@ -36,3 +36,8 @@ So the line took quadratic time to drain, and grew faster than that. Sleeping wa
 
 By reading, a second cause remains. If the client has no names, the first in line reads them itself, and the read ends when that command expires. After a long outage the first in line is always about to expire.
 The read should outlive its caller, as a renewal does.
+
+## With that fix
+
+`c4405dfa` ran seed 73 for 33 minutes, while the host took 6.5 threads on average. Its audit was clean, and no sender was stuck at minute 27. **It failed,** since it served 86.3% of orders where 90 are needed.
+From minute 8 to the end, the largest venue replica grew from 1,724 to 1,921 MB, and its disk stayed between 544 and 622. The largest collateral replica grew from 539 to 562 MB.
