@@ -119,6 +119,13 @@ impl Matcher<'_> {
         maker: Maker,
         change: OrderChange,
     ) -> bool {
+        // A maker on a dark link keeps its order, and takers fill behind it.
+        if change == OrderChange::LinkStale
+            && self.require_not_spared(maker.order.account, change).is_ok()
+        {
+            own.passed.push(Passed { maker, stays: true });
+            return true;
+        }
         if change != OrderChange::SelfTrade {
             return false;
         }

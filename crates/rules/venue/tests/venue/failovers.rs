@@ -176,9 +176,16 @@ fn two_sick_leaders_in_quick_succession_cost_no_maker_its_orders() {
     }
 }
 
-/// A known issue: with no round trip between the two, the venue sees only a dead link.
 #[test]
-#[should_panic = "the maker lost its orders"]
+fn a_dead_links_bid_keeps_no_offer_off_the_book() {
+    let mut desk = long_over_a_book();
+    desk.mark("96");
+    desk.set_link(FERRO, false);
+    desk.wait(minutes(1));
+    desk.place('A', limit(Sell, "1", "91.9")).unwrap();
+}
+
+#[test]
 fn a_collateral_ledgers_two_sick_leaders_in_a_row_cost_no_maker_its_orders() {
     let mut desk = long_over_a_book();
     desk.mark("96");
