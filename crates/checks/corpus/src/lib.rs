@@ -2,7 +2,7 @@
 //!
 //! A case is a run of blocks that a test made, with a digest of the outputs and the state after each.
 //! The digests are written by the released program: `scripts/record-corpus` builds this crate
-//! as commit a54a5ae5 has it. So a case's format must stay one that it can read.
+//! as commit 0d1081fe has it. So a case's format must stay one that it can read.
 
 mod case;
 mod changes;

@@ -13,7 +13,7 @@ use crate::{Case, Start, Step};
 const STEPS_MAX: usize = 3_000;
 const BYTES_MAX: usize = 16 << 20;
 
-/// Does nothing unless `TIDEWATER_RECORD` names a folder. Then the test runs under version 5, and
+/// Does nothing unless `TIDEWATER_RECORD` names a folder. Then the test runs under version 6, and
 /// its blocks are written there when it ends, even if it fails.
 #[derive(Clone)]
 pub struct Recording(Option<Active>);
@@ -39,7 +39,7 @@ impl Recording {
 
     /// The version that a test's next block gets, when it asks for `wanted`.
     pub fn version(&self, wanted: Version) -> Version {
-        if self.0.is_some() { wanted.min(Version::V5) } else { wanted }
+        if self.0.is_some() { wanted.min(Version::V6) } else { wanted }
     }
 
     pub fn add(&mut self, step: impl FnOnce() -> Step) {

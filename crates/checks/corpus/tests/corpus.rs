@@ -1,5 +1,5 @@
 //! Today's code against what the releases made of the same blocks: 708256d for version 2,
-//! 8ab3d3f for version 3, 7ec0a142 for version 4, and a54a5ae5 for version 5.
+//! 8ab3d3f for version 3, 7ec0a142 for version 4, a54a5ae5 for version 5, and 0d1081fe for version 6.
 
 use std::path::Path;
 use std::process::Command;
@@ -11,7 +11,7 @@ use wire::{Change, with_forced};
 type Replay = tidewater_corpus::Replay<venues::Versioned, collateral::Collateral>;
 
 /// The cases that tell the two forms of each changed rule apart.
-const CHANGES: [&str; 4] = ["v2/changes", "v3/changes", "v4/changes", "v5/changes"];
+const CHANGES: [&str; 5] = ["v2/changes", "v3/changes", "v4/changes", "v5/changes", "v6/changes"];
 
 /// The cases in one archive, or in a folder of archives, with their names.
 fn unpack(name: &str) -> Vec<(String, Case)> {
@@ -84,6 +84,16 @@ fn version_5_replays_exactly() {
 #[test]
 fn version_5_replays_exactly_with_a_restart_after_each_block() {
     assert_exact(&["v5/sample"], Restarts::AfterEachStep);
+}
+
+#[test]
+fn version_6_replays_exactly() {
+    assert_exact(&["v6/sample"], Restarts::Never);
+}
+
+#[test]
+fn version_6_replays_exactly_with_a_restart_after_each_block() {
+    assert_exact(&["v6/sample"], Restarts::AfterEachStep);
 }
 
 #[test]

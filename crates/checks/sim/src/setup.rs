@@ -101,6 +101,7 @@ impl Setup {
             deployment.added_links.push(key_set(LINK_KEY_SETS[0], LedgerId::VENUE));
         }
         let first_version = match seed % 64 {
+            11 | 43 => Version::V6,
             27 | 42 | 59 => Version::V5,
             31 => Version::V4,
             _ => Version::CURRENT,
@@ -110,7 +111,7 @@ impl Setup {
             deployment = fixtures::with_feed_servers(deployment);
         }
         // The others have an older deployment file, which names no version.
-        if first_version == Version::CURRENT && !seed.is_multiple_of(7) {
+        if first_version >= Version::V6 && !seed.is_multiple_of(7) {
             deployment.founding_version = Some(first_version);
         }
         Self {

@@ -10,7 +10,7 @@
 //! The state is in four `parts.rs`, and each rule is a method of the narrowest of the `scopes.rs` that
 //! has all it needs. `state/` lays the parts out in memory, and knows no rule.
 //!
-//! It knows only the newest version of the rules. The `venues` crate runs earlier ones, and converts their
+//! It runs versions 6 and 7 of the rules. The `venues` crate runs earlier ones, and converts their
 //! state through `import.rs`.
 
 mod budget;

@@ -10,7 +10,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wire::{AssetId, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms};
+use wire::{AssetId, Deployment, LedgerId, MarketId, Pause, Stamp, VenueTerms, Version};
 
 use crate::collateral::calls::Calls;
 use crate::collateral::requests::HomeReleases;
@@ -44,6 +44,9 @@ use crate::trading::trailing::Trails;
 /// What every account is judged by. Only a rule of the whole [`Venue`](crate::Venue) can change it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Shared {
+    /// The version of the block being executed, or of the last. [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub version: Version,
     /// The stamp of the block being executed, or of the last.
     pub now: Stamp,
     pub terms: VenueTerms,
@@ -159,6 +162,7 @@ pub(crate) struct Counts {
 impl Shared {
     pub fn new(deployment: &Deployment) -> Self {
         Self {
+            version: deployment.founding_version.unwrap_or(Version::V6),
             now: Stamp(0),
             terms: deployment.venue.clone(),
             links: Links::new(deployment.protocol, deployment.founders() - 1),

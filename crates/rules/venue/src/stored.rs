@@ -14,7 +14,7 @@ impl BorshSerialize for Venue {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { shared, traders, books, treasury, reporting, sweep, allowance, scratch: _ } =
             self;
-        (VERSION_MARKER, Version::V6).serialize(writer)?;
+        (VERSION_MARKER, shared.version).serialize(writer)?;
         (shared, traders, books, treasury, reporting, sweep, allowance).serialize(writer)?;
         (&shared.links.overtimes, &shared.reserves).serialize(writer)?;
         shared.keeps_lapsed_on.serialize(writer)?;
@@ -27,13 +27,14 @@ impl BorshSerialize for Venue {
 
 impl BorshDeserialize for Venue {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (marker, _) = <([u8; 8], Version)>::deserialize_reader(reader)?;
+        let (marker, version) = <([u8; 8], Version)>::deserialize_reader(reader)?;
         table::require(marker == VERSION_MARKER, "the venue's state names no version")?;
         let (shared, traders, books, treasury, reporting, sweep, allowance) =
             BorshDeserialize::deserialize_reader(reader)?;
         let scratch = Default::default();
         let mut venue =
             Self { shared, traders, books, treasury, reporting, sweep, allowance, scratch };
+        venue.shared.version = version;
         (venue.shared.links.overtimes, venue.shared.reserves) =
             BorshDeserialize::deserialize_reader(reader)?;
         venue.shared.copy_reserves();

@@ -60,6 +60,7 @@ impl Rules for Venue {
         inbox: &[(LedgerId, Message)],
         commands: &[&Command],
     ) -> Vec<Outcome> {
+        self.shared.version = context.version;
         self.expect_work(context, inbox, commands);
 
         let before = self.conditions();
@@ -89,6 +90,7 @@ impl Rules for Venue {
     }
 
     fn time_outage(&mut self, context: &Context, commands: &[&Command]) -> Uncounted {
+        self.shared.version = context.version;
         self.read_clocks(context, commands)
     }
 

@@ -1,6 +1,6 @@
 //! Runs each block on the venue of its version, and converts the state from each layout to the next.
 //!
-//! Only this crate knows of the frozen venues. The live venue knows only the newest version.
+//! Only this crate knows of the frozen venues. The live venue runs versions 6 and 7.
 
 mod rounds;
 mod to_v5;
@@ -29,7 +29,7 @@ pub enum Versioned {
     V3(Box<venue_v3::Venue>),
     /// Versions 4 and 5, which share another.
     V5(Box<venue_v5::Venue>),
-    /// The live venue.
+    /// The live venue, for versions 6 and 7.
     V6(Box<Venue>),
 }
 
@@ -87,7 +87,7 @@ impl Rules for Versioned {
     fn found(deployment: &Deployment, ledger: LedgerId) -> Self {
         match deployment.founding_version {
             None => Self::V3(Box::new(venue_v3::Venue::found(deployment, ledger))),
-            Some(Version::V6) => Self::V6(Box::new(Venue::found(deployment, ledger))),
+            Some(Version::V6 | Version::V7) => Self::V6(Box::new(Venue::found(deployment, ledger))),
             Some(other) => unreachable!("no venue is founded on {other:?}"),
         }
     }

@@ -23,7 +23,7 @@ impl Version {
     pub const LAST_AUTOMATIC: Self = Self::V3;
 
     /// The newest version of the previous release, which is the only one that this program runs beside.
-    pub const PREVIOUS_RELEASE: Self = Self::V5;
+    pub const PREVIOUS_RELEASE: Self = Self::V6;
 
     /// Refuses a command that a ledger cannot log while it runs this version.
     pub fn require_known(self, action: &Action) -> Result<(), Refusal> {

@@ -1,7 +1,7 @@
 //! The rules that a version changed in code that also runs earlier versions. A logged block must
 //! replay as it first ran, so each such rule keeps both forms, and asks [`Version::has`] which applies.
 //!
-//! The live venue runs only the newest version. Earlier ones run on the frozen venues.
+//! The live venue runs versions 6 and 7. Earlier ones run on the frozen venues.
 
 use std::cell::RefCell;
 use std::panic::Location;
@@ -31,6 +31,18 @@ macro_rules! changes {
 }
 
 changes! {
+    // The venue.
+    V7 {
+    }
+
+    // The collateral ledger and its gate.
+    V7 {
+    }
+
+    // The ledger's frame.
+    V7 {
+    }
+
     V6 {
         /// A lien ends a fixed time after its owner's expiry.
         Overtime,

@@ -21,9 +21,11 @@ impl Version {
     pub const V4: Self = Self(4);
     /// The rules of release 0.4.0.
     pub const V5: Self = Self(5);
+    /// The rules of release 0.5.0.
     pub const V6: Self = Self(6);
+    pub const V7: Self = Self(7);
     /// The newest that this program knows.
-    pub const CURRENT: Self = Self::V6;
+    pub const CURRENT: Self = Self::V7;
 
     pub const fn number(self) -> u16 {
         self.0
