@@ -9,8 +9,11 @@ use alloy_sol_types::{SolStruct, SolValue, eip712_domain, sol};
 sol! {
     interface Token {
         event Transfer(address indexed from, address indexed to, uint256 value);
+        event Approval(address indexed owner, address indexed spender, uint256 value);
 
         function decimals() returns (uint8);
+        function totalSupply() returns (uint256);
+        function approve(address spender, uint256 value) returns (bool);
         function balanceOf(address owner) returns (uint256);
         function transfer(address to, uint256 value) returns (bool);
     }
@@ -21,6 +24,10 @@ sol! {
         /// With 1, transfers from or to the owner revert. With 2, those to it return false.
         function freeze(address owner, uint8 how);
         function setHabits(uint8 feePercent, bool returnsNothing);
+        /// With 1, transfers revert. With 2, they hit an invalid opcode. With 3, `balanceOf` reverts too.
+        function pause(uint8 how);
+        /// Once anyone is admitted, nobody else may receive it.
+        function admit(address holder);
     }
 
     interface Safe {
@@ -64,6 +71,7 @@ sol! {
         event TargetClosed(address indexed target, bool closed);
         event TargetFunctionRoleUpdated(address indexed target, bytes4 selector, uint64 indexed role);
 
+        function hasRole(uint64 role, address account) returns (bool isMember, uint32 delay);
         function multicall(bytes[] calls);
         function grantRole(uint64 role, address account, uint32 delay);
         function revokeRole(uint64 role, address account);

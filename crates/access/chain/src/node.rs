@@ -1,36 +1,34 @@
 //! Typed calls to one node. There is no fallback to another, which could be anyone's.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
 
 use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root};
+use alloy_consensus::transaction::SignerRecoverable;
 use alloy_consensus::{Header, ReceiptEnvelope, Sealed, Transaction, TxEnvelope};
 use alloy_primitives::{Address, B256, Bytes, Log, U64, U128, U256, keccak256};
 use alloy_sol_types::SolCall;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use ureq::Agent;
 use ureq::http::Uri;
 
-use crate::{Error, Result};
+use crate::search::SPAN_MAX;
+use crate::transport::{self, Http, parse};
+use crate::{Error, Filter, Result, Transport};
 
-/// Several times the largest block that Ethereum's gas limit allows, as JSON.
-const ANSWER_BYTES_MAX: u64 = 128 << 20;
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
-/// The most blocks that nodes commonly search for logs in one call.
-const LOG_BLOCKS_MAX: u64 = 10_000;
+/// Nodes have different limits, and must agree on whether a trial call runs out of gas.
+const TRIAL_GAS: u64 = 10_000_000;
 
 /// A block's header, with the hash that was computed from it.
 pub type Head = Sealed<Header>;
 
-pub trait Transport: Send + Sync {
-    /// Takes a JSON-RPC request, and gives its response.
-    fn exchange(&self, request: &Value) -> Result<Value>;
-}
-
 #[derive(Clone)]
-pub struct Node(Arc<dyn Transport>);
+pub struct Node {
+    transport: Arc<dyn Transport>,
+    pub(crate) span: Arc<AtomicU64>,
+}
 
 /// What a transaction, or a contract, asks of the contract at `to`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,21 +62,6 @@ impl Receipt {
     }
 }
 
-struct Http(Agent, Uri);
-
-impl Transport for Http {
-    fn exchange(&self, request: &Value) -> Result<Value> {
-        let post = self.0.post(&self.1).content_type("application/json");
-        let post = post.config().timeout_global(Some(ANSWER_TIME_MAX)).build();
-        let unreachable = |error: ureq::Error| Error::Unreachable(error.to_string());
-        let mut answer = post.send(request.to_string()).map_err(unreachable)?;
-        let body = answer.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_to_vec();
-        serde_json::from_slice(&body.map_err(unreachable)?).map_err(|_| {
-            Error::Unreachable(format!("it answered {} with no JSON", answer.status()))
-        })
-    }
-}
-
 impl Call {
     pub fn new(to: Address, call: &impl SolCall) -> Self {
         Self { to, data: call.abi_encode().into() }
@@ -90,8 +73,8 @@ impl Call {
     }
 }
 
-fn parse<T: DeserializeOwned>(what: &str, value: Value) -> Result<T> {
-    serde_json::from_value(value).map_err(|error| Error::BadAnswer(format!("{what}: {error}")))
+fn unlike_header(head: &Head, what: &str) -> Error {
+    Error::BadAnswer(format!("block {}: its {what} do not match its header", head.number))
 }
 
 fn state_of(at: &Head) -> Value {
@@ -100,27 +83,15 @@ fn state_of(at: &Head) -> Value {
 
 impl Node {
     pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self(transport)
+        Self { transport, span: Arc::new(SPAN_MAX.into()) }
     }
 
     pub fn http(agent: Agent, url: Uri) -> Self {
-        Self(Arc::new(Http(agent, url)))
+        Self::new(Arc::new(Http(agent, url)))
     }
 
     pub fn ask<T: DeserializeOwned>(&self, method: &str, params: Value) -> Result<T> {
-        let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let mut response = self.0.exchange(&request)?;
-        if response["error"].is_null() {
-            return parse(method, response.get_mut("result").map(Value::take).unwrap_or_default());
-        }
-        let error = &response["error"];
-        let message = error["message"].as_str().unwrap_or_default().escape_debug().take(300);
-        let message = String::from_iter(message);
-        // Nodes give code 3 only to a revert that has data.
-        match error["code"] == 3 || message.to_lowercase().contains("revert") {
-            true => Err(Error::Reverted(message)),
-            false => Err(Error::Refused { method: method.to_owned(), message }),
-        }
+        transport::ask(&*self.transport, method, params)
     }
 
     pub fn chain_id(&self) -> Result<u64> {
@@ -135,17 +106,25 @@ impl Node {
         self.head_named("finalized")
     }
 
+    /// The node's word on which block has that number. A backend that has stopped may name an orphan.
     pub fn head(&self, number: u64) -> Result<Head> {
         let head = self.head_named(&format!("{number:#x}"))?;
         let other = || Error::BadAnswer(format!("it gave another block than {number}"));
         (head.number == number).then_some(head).ok_or_else(other)
     }
 
+    pub fn head_with(&self, hash: B256) -> Result<Head> {
+        let head = self.read_head("eth_getBlockByHash", json!(hash))?;
+        let other = || Error::BadAnswer(format!("it gave another block than {hash}"));
+        (head.hash() == hash).then_some(head).ok_or_else(other)
+    }
+
     fn head_named(&self, name: &str) -> Result<Head> {
-        let block: Value = self.ask("eth_getBlockByNumber", json!([name, false]))?;
-        if block.is_null() {
-            return Err(Error::BadAnswer(format!("it has no block {name}")));
-        }
+        self.read_head("eth_getBlockByNumber", json!(name))
+    }
+
+    fn read_head(&self, method: &str, name: Value) -> Result<Head> {
+        let block = Value::Object(self.ask::<Map<_, _>>(method, json!([name, false]))?);
         let hash: B256 = parse("a block's hash", block["hash"].clone())?;
         let head = Sealed::new(parse::<Header>("a header", block)?);
         if head.hash() != hash {
@@ -155,21 +134,25 @@ impl Node {
         Ok(head)
     }
 
-    /// All of a block's transactions, with their logs.
-    pub fn executed(&self, head: &Head) -> Result<Vec<Executed>> {
+    fn transactions(&self, head: &Head) -> Result<Vec<TxEnvelope>> {
         #[derive(Deserialize)]
         struct Body {
             transactions: Vec<TxEnvelope>,
         }
         let Body { transactions } = self.ask("eth_getBlockByHash", json!([head.hash(), true]))?;
-        let receipts: Vec<ReceiptEnvelope> =
-            self.ask("eth_getBlockReceipts", json!([head.hash()]))?;
-        if calculate_transaction_root(&transactions) != head.transactions_root
-            || calculate_receipt_root(&receipts) != head.receipts_root
-        {
-            let cause = "its transactions or receipts do not match its header";
-            return Err(Error::BadAnswer(format!("block {}: {cause}", head.number)));
-        }
+        let is_true = calculate_transaction_root(&transactions) == head.transactions_root;
+        is_true.then_some(transactions).ok_or_else(|| unlike_header(head, "transactions"))
+    }
+
+    fn receipts(&self, head: &Head) -> Result<Vec<ReceiptEnvelope>> {
+        let receipts: Vec<_> = self.ask("eth_getBlockReceipts", json!([head.hash()]))?;
+        let is_true = calculate_receipt_root(&receipts) == head.receipts_root;
+        is_true.then_some(receipts).ok_or_else(|| unlike_header(head, "receipts"))
+    }
+
+    /// All of a block's transactions, with their logs.
+    pub fn executed(&self, head: &Head) -> Result<Vec<Executed>> {
+        let (transactions, receipts) = (self.transactions(head)?, self.receipts(head)?);
         let join = |(it, receipt): (TxEnvelope, ReceiptEnvelope)| Executed {
             hash: keccak256(alloy_eips::Encodable2718::encoded_2718(&it)),
             to: it.to(),
@@ -179,42 +162,52 @@ impl Node {
         Ok(transactions.into_iter().zip(receipts).map(join).collect())
     }
 
-    /// One contract's logs from block `first` to block `last`, by the node's word.
-    pub fn logs(&self, address: Address, first: u64, last: u64) -> Result<Vec<Log>> {
-        let mut logs = vec![];
-        for from in (first..=last).step_by(LOG_BLOCKS_MAX as usize) {
-            let [from, to] = [from, last.min(from + LOG_BLOCKS_MAX - 1)].map(U64::from);
-            let filter = json!([{ "address": address, "fromBlock": from, "toBlock": to }]);
-            logs.extend(self.ask::<Vec<Log>>("eth_getLogs", filter)?);
-        }
-        Ok(logs)
+    /// The input of each of a block's transactions that `from` sent to `to`.
+    pub fn sent(&self, head: &Head, from: Address, to: Address) -> Result<Vec<Bytes>> {
+        let sent = self.transactions(head)?.into_iter().filter(|it| it.to() == Some(to));
+        let sent = sent.filter(|it| it.recover_signer().is_ok_and(|it| it == from));
+        Ok(sent.map(|it| it.input().clone()).collect())
     }
 
-    /// What a call would return after the block `at`, or `None` if it would revert.
+    /// All of a block's logs that any of `filters` matches.
+    pub fn logs(&self, head: &Head, filters: &[Filter]) -> Result<Vec<Log>> {
+        if !filters.iter().any(|it| it.may_match(&head.logs_bloom)) {
+            return Ok(vec![]);
+        }
+        let logs = self.receipts(head)?.into_iter().flat_map(ReceiptEnvelope::into_logs);
+        Ok(logs.filter(|log| filters.iter().any(|it| it.matches(log))).collect())
+    }
+
+    /// What a call would return after the block `at`, or `None` if it would fail.
     pub fn attempt(&self, from: Address, call: &Call, at: &Head) -> Result<Option<Bytes>> {
-        let call = json!({ "from": from, "to": call.to, "data": call.data });
+        let gas = U64::from(TRIAL_GAS);
+        let call = json!({ "from": from, "to": call.to, "data": call.data, "gas": gas });
         match self.ask("eth_call", json!([call, state_of(at)])) {
             Err(Error::Reverted(_)) => Ok(None),
             returned => returned.map(Some),
         }
     }
 
-    pub fn read<C: SolCall>(&self, contract: Address, call: C, at: &Head) -> Result<C::Return> {
+    /// `None` if the contract fails, or returns something else.
+    pub fn try_read<C: SolCall>(
+        &self,
+        contract: Address,
+        call: C,
+        at: &Head,
+    ) -> Result<Option<C::Return>> {
         let returned = self.attempt(Address::ZERO, &Call::new(contract, &call), at)?;
-        returned.and_then(|it| C::abi_decode_returns(&it).ok()).ok_or_else(|| {
+        Ok(returned.and_then(|it| C::abi_decode_returns(&it).ok()))
+    }
+
+    pub fn read<C: SolCall>(&self, contract: Address, call: C, at: &Head) -> Result<C::Return> {
+        self.try_read(contract, call, at)?.ok_or_else(|| {
             Error::BadAnswer(format!("{contract} has no {} in block {}", C::SIGNATURE, at.number))
         })
     }
 
-    /// `None` while no block has the transaction.
+    /// `None` while no block has the transaction, and again once the node has dropped it from its index.
     pub fn receipt(&self, hash: B256) -> Result<Option<Receipt>> {
         self.ask("eth_getTransactionReceipt", json!([hash]))
-    }
-
-    /// What a transaction calls, unless it deploys a contract, and with what.
-    pub fn input(&self, hash: B256) -> Result<Option<(Option<Address>, Bytes)>> {
-        let found: Option<TxEnvelope> = self.ask("eth_getTransactionByHash", json!([hash]))?;
-        Ok(found.map(|it| (it.to(), it.input().clone())))
     }
 
     pub fn code_hash(&self, contract: Address, at: &Head) -> Result<B256> {

@@ -1,6 +1,7 @@
 //! Sends a wallet's transactions. Nothing else may use that wallet meanwhile.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, U64, keccak256};
 use serde_json::json;
 
+use crate::transport::has_any;
 use crate::{Call, Error, Head, Node, Receipt, Result, Wallet};
 
 pub const GWEI: u128 = 1_000_000_000;
@@ -19,7 +21,7 @@ const INCLUSION_POLL: Duration = Duration::from_millis(250);
 const RESEND_BLOCKS: u64 = 3;
 
 // Nodes share no codes for their refusals, and each has its own words.
-const NONCE_TAKEN: [&str; 4] = ["already", "known", "replace", "nonce too low"];
+const NONCE_TAKEN: [&str; 4] = ["already", "known transaction", "replace", "nonce too low"];
 const UNAFFORDABLE: [&str; 3] = ["insufficient", "underpriced", "base fee"];
 
 pub struct Sender {
@@ -30,6 +32,7 @@ pub struct Sender {
     gas_price_max: u128,
     /// What has not been seen in a block yet, by nonce.
     sent: BTreeMap<u64, Sent>,
+    has_run: AtomicBool,
 }
 
 struct Sent {
@@ -46,11 +49,16 @@ struct Fees {
 
 impl Sender {
     pub fn new(node: Node, wallet: Wallet, chain_id: u64, gas_price_max: u128) -> Self {
-        Self { node, wallet, chain_id, gas_price_max, sent: BTreeMap::new() }
+        Self { node, wallet, chain_id, gas_price_max, sent: BTreeMap::new(), has_run: false.into() }
     }
 
     pub fn address(&self) -> Address {
         self.wallet.address()
+    }
+
+    /// Whether [`Self::run`] or [`Self::deploy`] has succeeded yet.
+    pub fn has_run(&self) -> bool {
+        self.has_run.load(Ordering::Relaxed)
     }
 
     /// Runs one call, and waits until a block has it. It runs at most once, since only the same signed
@@ -82,7 +90,10 @@ impl Sender {
         };
         while Instant::now() < deadline {
             match self.node.receipt(hash) {
-                Ok(Some(it)) if it.succeeded() => return Ok(it),
+                Ok(Some(it)) if it.succeeded() => {
+                    self.has_run.store(true, Ordering::Relaxed);
+                    return Ok(it);
+                }
                 Ok(Some(_)) => return Err(Error::Reverted(format!("transaction {hash} failed"))),
                 _ => is_sent = is_sent || self.send(&signed).is_ok(),
             }
@@ -158,8 +169,4 @@ impl Sender {
     fn send(&self, signed: &Bytes) -> Result<B256> {
         self.node.ask("eth_sendRawTransaction", json!([signed]))
     }
-}
-
-fn has_any(refusal: &str, words: &[&str]) -> bool {
-    words.iter().any(|it| refusal.to_lowercase().contains(it))
 }

@@ -2,18 +2,21 @@
 
 use alloy_primitives::address;
 use certified::GateTotals;
-use chain::abi::Token::{balanceOfCall, transferCall};
+use chain::abi::Token::{balanceOfCall, totalSupplyCall, transferCall};
 use chain::{Address, B256, Call, Head, Node, U256};
 use serde::Serialize;
 use wire::{Amount, AssetId, GateBooks, GateView};
 
-use crate::{Error, Result, Token, Vault};
+use crate::{Error, Result, Token, Vault, require};
 
 /// Where a trial transfer goes: "tidewater: any payee" in ASCII, which no token's rules single out.
 const ANY_PAYEE: Address = address!("7469646577617465723a20616e79207061796565");
 
 /// Ethereum finalizes 32 blocks at a time, and signers get four such turns to report them.
-const UNREAD_MAX: u64 = 128;
+pub(crate) const UNREAD_MAX: u64 = 128;
+
+/// A ledger counts to 1.8 × 10¹³ units, and a supply may grow.
+const SUPPLY_MAX: Amount = Amount(10_u64.pow(19));
 
 /// Tokens that their issuer has frozen count as none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -55,6 +58,31 @@ impl Token {
         Ok(node.read(self.address, balanceOfCall { owner }, at)?)
     }
 
+    /// `None` if the token fails to say, as some do while they are paused.
+    pub(crate) fn balance_if_any(
+        &self,
+        node: &Node,
+        owner: Address,
+        at: &Head,
+    ) -> Result<Option<U256>> {
+        Ok(node.try_read(self.address, balanceOfCall { owner }, at)?)
+    }
+
+    /// Refuses what is no token, or one of which a transfer could be more than a ledger can count.
+    pub fn check_fit(&self, node: &Node, at: &Head) -> Result<()> {
+        self.balance(node, ANY_PAYEE, at)?;
+        let supply = node.try_read(self.address, totalSupplyCall {}, at)?.unwrap_or_default();
+        let fits = |decimals: &u8| {
+            Self { decimals: *decimals, ..self.clone() }.amount_floor(supply) <= SUPPLY_MAX
+        };
+        let least = (self.decimals..).find(fits).expect("65 decimals fit any supply");
+        let cause = format_args!(
+            "the supply of {} is more than a ledger can count, so give it at least {least} decimals",
+            self.address
+        );
+        require(least == self.decimals, cause)
+    }
+
     pub(crate) fn transfer(&self, to: Address, amount: Amount) -> Call {
         Call::new(self.address, &transferCall { to, value: self.raw(amount) })
     }
@@ -71,18 +99,27 @@ impl Token {
         Ok(returned.is_some_and(|it| it.is_empty() || it.iter().any(|byte| *byte != 0)))
     }
 
-    fn unfrozen_balance(&self, node: &Node, owner: Address, at: &Head) -> Result<U256> {
-        let (balance, least) = (self.balance(node, owner, at)?, Amount(1));
+    /// A token that only admitted addresses may receive can still move to `sibling`.
+    fn unfrozen_balance(
+        &self,
+        node: &Node,
+        [owner, sibling]: [Address; 2],
+        at: &Head,
+    ) -> Result<U256> {
+        let (balance, least) =
+            (self.balance_if_any(node, owner, at)?.unwrap_or_default(), Amount(1));
         let can_move = balance < self.raw(least)
-            || self.allows(node, owner, &self.transfer(ANY_PAYEE, least), at)?;
+            || self.allows(node, owner, &self.transfer(ANY_PAYEE, least), at)?
+            || self.allows(node, owner, &self.transfer(sibling, least), at)?;
         Ok(if can_move { balance } else { U256::ZERO })
     }
 }
 
 impl Vault {
     pub fn balances(&self, node: &Node, token: &Token, at: &Head) -> Result<Balances> {
-        let reserve = token.unfrozen_balance(node, self.reserve, at)?;
-        let float = token.unfrozen_balance(node, self.float_at(at.number), at)?;
+        let float = self.float_at(at.number);
+        let reserve = token.unfrozen_balance(node, [self.reserve, float], at)?;
+        let float = token.unfrozen_balance(node, [float, self.reserve], at)?;
         let [reserve, float, held] =
             [reserve, float, reserve.saturating_add(float)].map(|it| token.amount_floor(it));
         Ok(Balances { reserve, float, held })

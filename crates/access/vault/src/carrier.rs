@@ -1,17 +1,11 @@
 //! A carrier pays the gas for the payments that enough signers have signed. It can only cause delay.
 
-use std::collections::BTreeMap;
+use chain::{Node, Sender};
+use wire::GateView;
 
-use chain::abi::Safe::{getOwnersCall, getThresholdCall};
-use chain::{Call, Node, Sender, recover};
-use wire::{GateView, SlotPurpose};
-
-use crate::maintenance::Maintenance;
-use crate::payment::{Float, TRANSACTION_GAS, nonce};
+use crate::float::Float;
+use crate::payment::TRANSACTION_GAS;
 use crate::{Result, Vault};
-
-/// Nodes keep this many waiting transactions for any one account.
-const IN_FLIGHT_MAX: usize = 16;
 
 pub struct Carrier {
     vault: Vault,
@@ -35,40 +29,21 @@ impl Carrier {
             return Ok(0);
         }
         vault.check_gate(gate)?;
-        let float = Float::read(vault, node, gate, &vault.confirm_whole(node, &gate.into())?)?;
-        let latest = node.latest()?;
-        // What the old float paid now would go unreported.
-        if float.address != vault.float_at(latest.number + 1) {
+        let (read, latest) = (vault.confirm_whole(node, &gate.into())?, node.latest()?);
+        let mut float = Float::read(vault, node, gate, &read)?;
+        if let Some(old) = vault.outgoing(node, read.number, &read)?
+            && let Some(old) = Float::owing(vault, node, gate, (old, &read))?
+        {
+            float = old;
+        }
+        let block = latest.number + 1;
+        // What any other float paid now would go unreported.
+        if float.address != vault.float_at(block)
+            && Some(float.address) != vault.outgoing(node, block, &latest)?
+        {
             return Ok(0);
         }
-        let next = nonce(node, float.address, &latest)?;
-        let owners = node.read(float.address, getOwnersCall {}, &latest)?;
-        let threshold = node.read(float.address, getThresholdCall {}, &latest)?.saturating_to();
-
-        let mut calls = vec![];
-        for slot in gate.slots.iter().filter(|it| float.nonce_of(it) >= next).take(IN_FLIGHT_MAX) {
-            let signed = |purpose| {
-                let mut transaction = vault.transaction(float.address, purpose).ok()?;
-                let digest =
-                    transaction.digest(vault.chain_id, float.address, float.nonce_of(slot));
-                let signatures = slot.endorsements.iter().filter_map(|it| {
-                    let signed =
-                        recover(digest, &alloy_primitives::hex::decode(&it.signature).ok()?)?;
-                    owners.contains(&signed.0).then_some(signed)
-                });
-                // The Safe takes them in order of address.
-                let signatures = Vec::from_iter(BTreeMap::from_iter(signatures).into_values());
-                transaction.signatures = signatures.get(..threshold)?.concat().into();
-                Some(Call::new(float.address, &transaction))
-            };
-            // Signers who have not agreed to a change of owners sign for nothing instead.
-            if changes_owners(&slot.purpose) {
-                calls.extend(signed(&slot.purpose).or_else(|| signed(&SlotPurpose::Empty)));
-                break;
-            }
-            let Some(call) = signed(&slot.purpose) else { break };
-            calls.push(call);
-        }
+        let (next, calls) = float.signed(vault, node, gate, &latest)?;
 
         let since = self.waiting.filter(|it| it.0 == next).map_or(latest.number, |it| it.1);
         self.waiting = (!calls.is_empty()).then_some((next, since));
@@ -81,8 +56,4 @@ impl Carrier {
         }
         Ok(self.sender.pursue(&latest, &calls, TRANSACTION_GAS)?)
     }
-}
-
-fn changes_owners(purpose: &SlotPurpose) -> bool {
-    matches!(Maintenance::of(purpose), Some(Maintenance::ReplaceSigner { .. }))
 }

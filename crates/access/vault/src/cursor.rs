@@ -1,7 +1,7 @@
 //! What a gate's cursor and mark mean on a chain.
 
 use certified::GateTotals;
-use chain::{B256, Head, Node};
+use chain::{B256, Follower, Head, Node};
 use wire::{GATE_POSITION_MAX, GateView};
 
 use crate::{Error, Result, Vault};
@@ -54,13 +54,40 @@ impl Vault {
         format!("{} {}", head.hash(), self.fingerprint(head.number))
     }
 
-    /// The last block that the gate has read, if this node has finalized the very same.
-    pub(crate) fn confirm(&self, node: &Node, finalized: &Head, gate: &GateTotals) -> Result<Head> {
-        let read = self.cursor(gate.cursor).last_block();
-        if finalized.number < read {
-            return Err(Error::NodeBehind { finalized: finalized.number, read });
+    fn last_read(&self, finalized: &Head, gate: &GateTotals) -> Result<u64> {
+        match self.cursor(gate.cursor).last_block() {
+            read if read <= finalized.number => Ok(read),
+            read => Err(Error::NodeBehind { finalized: finalized.number, read }),
         }
-        let head = node.head(read)?;
+    }
+
+    /// The last block that the gate has read, if that very block leads to the final one.
+    pub(crate) fn confirm_final(
+        &self,
+        follower: &mut Follower,
+        finalized: &Head,
+        gate: &GateTotals,
+    ) -> Result<Head> {
+        let head = follower.head(self.last_read(finalized, gate)?)?;
+        self.check_mark(head.ok_or_else(far_back)?, gate)
+    }
+
+    /// The same by the node's word, for those who sign nothing on it. A statement may be years old.
+    pub(crate) fn confirm(&self, node: &Node, finalized: &Head, gate: &GateTotals) -> Result<Head> {
+        let head = node.head(self.last_read(finalized, gate)?)?;
+        match self.check_mark(head, gate) {
+            // A backend that has stopped may have named an orphan.
+            Err(error) => {
+                let mut follower = Follower::new(node.clone(), u64::MAX, vec![]);
+                let finalized = follower.advance()?;
+                self.confirm_final(&mut follower, &finalized, gate).or(Err(error))
+            }
+            head => head,
+        }
+    }
+
+    fn check_mark(&self, head: Head, gate: &GateTotals) -> Result<Head> {
+        let read = head.number;
         // A gate has no mark at first, or after operators have moved its cursor.
         if gate.mark.is_empty() {
             return Ok(head);
@@ -82,10 +109,18 @@ impl Vault {
         self.cursor(gate.cursor).item == 0 && !gate.mark.is_empty()
     }
 
+    pub(crate) fn require_whole(&self, gate: &GateTotals) -> Result<()> {
+        let unread = || Error::NotReady("the signers have yet to report a whole block".into());
+        self.is_whole(gate).then_some(()).ok_or_else(unread)
+    }
+
     /// The last block that the gate has read, if that is whole and confirmed.
     pub(crate) fn confirm_whole(&self, node: &Node, gate: &GateTotals) -> Result<Head> {
         let head = self.confirm(node, &node.finalized()?, gate)?;
-        let unread = || Error::NotReady("the signers have yet to report a whole block".into());
-        self.is_whole(gate).then_some(head).ok_or_else(unread)
+        self.require_whole(gate).map(|()| head)
     }
+}
+
+pub(crate) fn far_back() -> Error {
+    Error::NotReady("it is following the chain back to the gate's cursor".into())
 }

@@ -70,6 +70,10 @@ pub struct Token {
 pub struct LaterFloat {
     pub address: Address,
     pub since: u64,
+    /// Whether the float before it still uses slots until this one has used its first. It changes how
+    /// blocks are read, so it must stay as `vault new-float` wrote it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub handover: bool,
 }
 
 mod as_text {
@@ -189,6 +193,10 @@ impl Vault {
 
     pub(crate) fn floats(&self) -> impl Iterator<Item = Address> {
         [self.float].into_iter().chain(self.later_floats.iter().map(|it| it.address))
+    }
+
+    pub(crate) fn is_float(&self, address: Address) -> bool {
+        self.floats().any(|it| it == address)
     }
 
     /// Names where a block's deposits go, so that the ledger vouches for a depositor's file.

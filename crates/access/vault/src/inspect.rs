@@ -1,18 +1,24 @@
 //! Checks that the contracts on the chain are the published ones, with the rules that the file promises.
+//!
+//! While a change that the file wants is under notice, both what is in force and what is to come are sound.
 
 use std::collections::BTreeMap;
 
 use alloy_sol_types::SolCall;
 use chain::abi::SAFE_SENTINEL;
-use chain::abi::Safe::{getModulesPaginatedCall, getOwnersCall, getThresholdCall};
+use chain::abi::Safe::{getModulesPaginatedCall, getOwnersCall, getThresholdCall, masterCopyCall};
 use chain::abi::Token::transferCall;
-use chain::{Address, Head, Node, U256};
+use chain::{Address, Code, Head, Node, U256};
 use wire::Stamp;
 
-use crate::changes::allow;
+use crate::changes::Edit;
 use crate::file::{TRUSTEE_DELAY, seconds};
-use crate::reserve::{ADMIN, GUARDIAN, OPERATOR, PAYER};
+use crate::reserve::{ADMIN, GUARDIAN, Member, OPERATOR, PAYER, name};
 use crate::{Error, NOTICE, Reserve, Result, Vault};
+
+fn time(seconds: u64) -> Stamp {
+    Stamp(seconds.saturating_mul(1_000_000))
+}
 
 impl Vault {
     /// Each role's members, with the delays of their calls.
@@ -27,24 +33,38 @@ impl Vault {
         members
     }
 
-    /// `reserve` is as of the block `at`.
-    pub fn inspect(&self, node: &Node, reserve: &Reserve, at: &Head) -> Result<()> {
-        let float = self.float_at(at.number);
-        self.check_origin(node, float, at)?;
-        let faults = [self.faults_of_float(node, float, at)?, self.faults_of_reserve(reserve, at)];
+    pub fn inspect(&self, node: &Node, reserve: &Reserve) -> Result<()> {
+        self.check_origin(node, reserve).and_then(|()| self.check_rules(node, reserve))
+    }
+
+    /// All that can change after the deployment.
+    pub(crate) fn check_rules(&self, node: &Node, reserve: &Reserve) -> Result<()> {
+        let at = &reserve.at;
+        let faults = [
+            self.faults_of_float(node, self.float_at(at.number), at)?,
+            self.faults_of_members(reserve),
+            self.faults_of_rules(reserve),
+            reserve.history.faults(self, at.number),
+        ];
         if let faults @ [_, ..] = &faults.concat()[..] {
             return Err(Error::Unsound(faults.join("; ")));
         }
         match reserve.grant_delays[&PAYER].1 {
             opens if at.timestamp < opens => Err(Error::NotReady(format!(
                 "the vault opens at {} by the chain's clock, and until then its operators could add a payer at once",
-                Stamp(opens.saturating_mul(1_000_000))
+                time(opens)
             ))),
             _ => Ok(()),
         }
     }
 
     fn faults_of_float(&self, node: &Node, float: Address, at: &Head) -> Result<Vec<String>> {
+        let singleton = node.try_read(float, masterCopyCall {}, at)?.unwrap_or_default();
+        for it in [(float, Code::SafeProxy), (singleton, Code::Safe)] {
+            if !self.has_code(node, at, it)? {
+                return Ok(vec!["the float does not run the published code".into()]);
+            }
+        }
         let mut faults = vec![];
         // While a float waits to be replaced, the file has its successor's signers.
         if self.floats().last() == Some(float) {
@@ -64,56 +84,67 @@ impl Vault {
         Ok(faults)
     }
 
-    fn faults_of_reserve(&self, reserve: &Reserve, at: &Head) -> Vec<String> {
-        let mut faults = vec![];
-        let required = self.members(self.float_at(at.number));
+    fn faults_of_members(&self, reserve: &Reserve) -> Vec<String> {
+        let (mut faults, now) = (vec![], reserve.at.timestamp);
+        let required = self.members(self.float_at(reserve.at.number));
         let allowed = [&required, &self.members(self.float_at(u64::MAX))];
-        for (member @ (role, account), delay) in &reserve.members {
-            if allowed.iter().all(|it| it.get(member) != Some(delay)) {
-                faults.push(format!("{account} is {} with a delay of {delay} s", name(*role)));
+        let has_notice = |edit| self.notice(reserve, edit).is_some();
+        for (member @ &(role, account), &Member { delay, since }) in &reserve.members {
+            let is_like_successor = required.iter().any(|(it, own)| (it.0, *own) == (role, delay));
+            let is_leaving =
+                role != PAYER && is_like_successor && has_notice(Edit::Revoke { role, account });
+            if !is_leaving && allowed.iter().all(|it| it.get(member) != Some(&delay)) {
+                faults.push(format!("{account} is {} with a delay of {delay} s", name(role)));
+            }
+            if since > now + if role == PAYER { seconds(NOTICE).into() } else { 0 } {
+                faults.push(format!("{account} is {} only from {}", name(role), time(since)));
             }
         }
-        let missing = required.keys().filter(|it| !reserve.members.contains_key(it));
-        faults.extend(missing.map(|(role, account)| format!("{account} is not {}", name(*role))));
+        for (member @ &(role, account), &delay) in &required {
+            let is_covered = role != PAYER
+                && reserve.members.keys().any(|it| it.0 == role)
+                && has_notice(Edit::Grant { role, account, delay });
+            if !is_covered && !reserve.members.contains_key(member) {
+                faults.push(format!("{account} is not {}", name(role)));
+            }
+        }
+        faults
+    }
 
+    fn faults_of_rules(&self, reserve: &Reserve) -> Vec<String> {
+        let mut faults = vec![];
         let transfer = |token: Address| (token, transferCall::SELECTOR);
         for (function, role) in &reserve.functions {
             if *role != PAYER || self.tokens.iter().all(|it| transfer(it.address) != *function) {
                 faults.push(format!("{} may call {}", name(*role), function.0));
             }
         }
-        for token in self.tokens_at(at.number).iter().map(|it| it.address) {
-            if !reserve.functions.contains_key(&transfer(token)) || reserve.closed.contains(&token)
+        for token in self.tokens_at(reserve.at.number).iter().map(|it| it.address) {
+            let is_coming = self.notice(reserve, Edit::Allow { token }).is_some();
+            if !(is_coming || reserve.lets_payers_transfer(token))
+                || reserve.closed.contains(&token)
             {
                 faults.push(format!("the reserve cannot pay {token}"));
             }
         }
-        for request in reserve.requests().filter(|it| it.target == self.reserve) {
-            if self.tokens.iter().all(|it| allow(it.address).abi_encode() != request.data[..]) {
-                let ready = Stamp(request.ready.saturating_mul(1_000_000));
-                faults.push(format!(
-                    "{} can change the reserve's rules from {ready}",
-                    request.caller
-                ));
-            }
+        // A float's requests are the guardians' to judge.
+        for it in self.strange_requests(reserve).into_iter().filter(|it| !self.is_float(it.caller))
+        {
+            let power = match it.target == self.reserve {
+                true => "change the reserve's rules".to_owned(),
+                false => format!("have the reserve call {}", it.target),
+            };
+            faults.push(format!("{} can {power} from {}", it.caller, time(it.ready)));
         }
         if reserve.admins != [(PAYER, OPERATOR)].into()
             || reserve.guardians != [(PAYER, GUARDIAN)].into()
+            || reserve.grant_delays.iter().any(|(role, it)| *role != PAYER && it.0 > 0)
             || reserve.grant_delays.get(&PAYER).map(|it| it.0) != Some(seconds(NOTICE))
         {
-            faults
-                .push("the rules for adding payers or cancelling requests have changed".to_owned());
+            faults.push(
+                "the rules for adding members or cancelling requests have changed".to_owned(),
+            );
         }
         faults
-    }
-}
-
-pub(crate) fn name(role: u64) -> String {
-    match role {
-        ADMIN => "an admin".to_owned(),
-        PAYER => "a payer".to_owned(),
-        GUARDIAN => "a guardian".to_owned(),
-        OPERATOR => "an operator".to_owned(),
-        _ => format!("a member of role {role}"),
     }
 }

@@ -13,7 +13,9 @@ mod changes;
 mod cursor;
 mod deposit;
 mod file;
+mod float;
 mod guardian;
+mod history;
 mod inspect;
 mod log;
 mod maintenance;
@@ -52,6 +54,8 @@ pub enum Error {
     Unsound(String),
     #[error("the reserve has a request that the ledger does not account for: {0}")]
     UnknownRequest(String),
+    #[error("the reserve does not have {0} as a guardian, so this one can cancel nothing")]
+    CannotCancel(chain::Address),
     #[error("{0}")]
     NotReady(String),
 }
@@ -66,6 +70,7 @@ impl Error {
             Self::Short { .. } => "reserve_short",
             Self::Unsound(_) => "vault_unsound",
             Self::UnknownRequest(_) => "unknown_request",
+            Self::CannotCancel(_) => "cannot_cancel",
             Self::NotReady(_) => "not_ready",
         }
     }

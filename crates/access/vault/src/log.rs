@@ -1,4 +1,5 @@
-//! Turns each finalized block into the items of a gate's log. They depend on that block alone.
+//! Turns each finalized block into the items of a gate's log. They depend on that block alone, and
+//! are in the gate's digest, so the reading of a past block must never change.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use alloy_primitives::BloomInput;
 use alloy_sol_types::SolEvent;
 use chain::abi::Safe::{ExecutionFailure, ExecutionSuccess, SafeMultiSigTransaction};
 use chain::abi::Token::{Transfer, transferCall};
-use chain::{Address, Call, Executed, Head, Node, U256};
+use chain::{Address, Call, Executed, Follower, Head, Node, U256};
 use wire::{Amount, GateItem, Key, Redemption};
 
 use crate::cursor::ITEMS_PER_BLOCK;
@@ -18,6 +19,8 @@ pub(crate) struct Block {
     pub head: Head,
     /// Their slots have no numbers yet.
     pub items: Vec<GateItem>,
+    /// The node's refusal of a state that the items depend on. They are then only the likely ones.
+    pub refusal: Option<String>,
 }
 
 /// The blocks that were read last.
@@ -25,18 +28,25 @@ pub(crate) struct Block {
 pub(crate) struct Log(BTreeMap<u64, Arc<Block>>);
 
 impl Log {
-    /// The caller has checked that it is final.
-    pub fn block(&mut self, vault: &Vault, node: &Node, number: u64) -> Result<Arc<Block>> {
-        if let Some(block) = self.0.get(&number) {
-            return Ok(block.clone());
+    /// `None` while the follower is on its way back to that block.
+    pub fn block(
+        &mut self,
+        (vault, node): (&Vault, &Node),
+        follower: &mut Follower,
+        number: u64,
+    ) -> Result<Option<Arc<Block>>> {
+        let Some(head) = follower.head(number)? else { return Ok(None) };
+        if let Some(block) = self.0.get(&number).filter(|it| it.head == head) {
+            return Ok(Some(block.clone()));
         }
-        let head = node.head(number)?;
-        let block = Arc::new(Block { items: read(vault, node, &head)?, head });
+        let block = Arc::new(read(vault, node, head)?);
         if self.0.len() as u64 >= 2 * STRIDE_MAX {
             self.0.clear();
         }
-        self.0.insert(number, block.clone());
-        Ok(block)
+        if block.refusal.is_none() {
+            self.0.insert(number, block.clone());
+        }
+        Ok(Some(block))
     }
 }
 
@@ -67,27 +77,59 @@ struct Reader<'a> {
     vault: &'a Vault,
     number: u64,
     float: Address,
+    /// The float before, while it still uses slots.
+    outgoing: Option<Address>,
     tokens: Vec<&'a Token>,
     entries: Vec<Entry<'a>>,
     flows: BTreeMap<Address, Flow>,
 }
 
-fn read(vault: &Vault, node: &Node, head: &Head) -> Result<Vec<GateItem>> {
-    let (number, float) = (head.number, vault.float_at(head.number));
+/// Gives `None` for a state that the node refuses, as it does once it has pruned that.
+fn unless_refused<T>(answer: Result<T>, refusal: &mut Option<String>) -> Result<Option<T>> {
+    match answer {
+        Err(Error::Chain(chain::Error::Refused { message, .. })) => {
+            *refusal = Some(message);
+            Ok(None)
+        }
+        answer => answer.map(Some),
+    }
+}
+
+fn read(vault: &Vault, node: &Node, head: Head) -> Result<Block> {
+    let (number, float, mut refusal) = (head.number, vault.float_at(head.number), None);
     let may_have = |bytes: &[u8]| head.logs_bloom.contains_input(BloomInput::Raw(bytes));
     let topics = [vault.reserve, float].map(|it| it.into_word());
-    if !may_have(&float[..]) && !topics.iter().any(|it| may_have(&it[..])) {
-        return Ok(vec![]);
+    if !vault.floats().any(|it| may_have(&it[..])) && !topics.iter().any(|it| may_have(&it[..])) {
+        return Ok(Block { head, items: vec![], refusal });
     }
-    let (tokens, entries, flows) = (vault.tokens_at(number), vec![], BTreeMap::new());
-    let mut reader = Reader { vault, number, float, tokens, entries, flows };
-    node.executed(head)?.iter().for_each(|it| reader.read(it));
-    let items = reader.items(node, head)?;
-    let cause = || chain::Error::BadAnswer(format!("block {number} has {} items", items.len()));
-    if (items.len() as u64) < ITEMS_PER_BLOCK { Ok(items) } else { Err(Error::Chain(cause())) }
+    let (executed, mut reader) = (node.executed(&head)?, Reader::new(vault, number));
+    let mut logs = executed.iter().flat_map(|it| &it.logs);
+    if logs.any(|it| it.address != float && vault.is_float(it.address)) {
+        let outgoing = vault.outgoing(node, number, &node.head_with(head.parent_hash)?);
+        reader.outgoing = unless_refused(outgoing, &mut refusal)?.flatten();
+    }
+    executed.iter().for_each(|it| reader.read(it));
+    let items = reader.items(node, &head, &mut refusal)?;
+    if items.len() as u64 >= ITEMS_PER_BLOCK {
+        Err(chain::Error::BadAnswer(format!("block {number} has {} items", items.len())))?;
+    }
+    Ok(Block { head, items, refusal })
 }
 
 impl<'a> Reader<'a> {
+    fn new(vault: &'a Vault, number: u64) -> Self {
+        let (float, tokens) = (vault.float_at(number), vault.tokens_at(number));
+        Self {
+            vault,
+            number,
+            float,
+            outgoing: None,
+            tokens,
+            entries: vec![],
+            flows: BTreeMap::new(),
+        }
+    }
+
     fn read(&mut self, transaction: &Executed) {
         // A payee's code may run the float's next transaction inside its own payment.
         let mut running = vec![];
@@ -96,10 +138,11 @@ impl<'a> Reader<'a> {
             let token = self.tokens.iter().copied().find(|it| it.address == log.address);
             if let Some((token, it)) = token.zip(Transfer::decode_log_data(log).ok()) {
                 self.transfer(transaction, token, &it, running.last().copied(), reference);
-            } else if log.address != self.float {
-                continue;
-            } else if let Ok(it) = SafeMultiSigTransaction::decode_log_data(log) {
-                running.push(self.entries.len());
+            } else if (log.address == self.float || Some(log.address) == self.outgoing)
+                && let Ok(it) = SafeMultiSigTransaction::decode_log_data(log)
+            {
+                self.outgoing.take_if(|_| log.address == self.float);
+                running.push((log.address, self.entries.len()));
                 let (redemption, reference) =
                     (self.vault.redemption_in(&it, self.number), reference());
                 self.entries.push(Entry::Used {
@@ -108,11 +151,13 @@ impl<'a> Reader<'a> {
                     succeeded: false,
                     reference,
                 });
+            } else if running.last().is_none_or(|it| it.0 != log.address) {
+                continue;
             } else if ExecutionFailure::decode_log_data(log).is_ok() {
                 running.pop();
             } else if ExecutionSuccess::decode_log_data(log).is_ok()
                 && let Some(Entry::Used { has_moved, succeeded, .. }) =
-                    running.pop().map(|it| &mut self.entries[it])
+                    running.pop().map(|it| &mut self.entries[it.1])
             {
                 // Some tokens fail by returning false, so only a log counts.
                 *succeeded = *has_moved;
@@ -125,13 +170,13 @@ impl<'a> Reader<'a> {
         transaction: &Executed,
         token: &'a Token,
         &Transfer { from, to, value }: &Transfer,
-        running: Option<usize>,
+        running: Option<(Address, usize)>,
         reference: impl Fn() -> String,
     ) {
-        if let Some(Entry::Used { redemption: Some(paid), has_moved, .. }) =
-            running.map(|it| &mut self.entries[it])
+        if let Some((float, Entry::Used { redemption: Some(paid), has_moved, .. })) =
+            running.map(|(float, it)| (float, &mut self.entries[it]))
         {
-            *has_moved |= from == self.float && paid.asset == token.asset && !value.is_zero();
+            *has_moved |= from == float && paid.asset == token.asset && !value.is_zero();
         }
         let flow = self.flows.entry(token.address).or_default();
         match [from, to].map(|it| it == self.float || it == self.vault.reserve) {
@@ -157,21 +202,37 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// How much of what was logged as deposited the balances bear out. A token may take a fee.
-    fn arrived(&self, node: &Node, token: &Token, flow: &Flow, head: &Head) -> Result<U256> {
-        let held = |at: &Head| -> Result<U256> {
-            let reserve = token.balance(node, self.vault.reserve, at)?;
-            Ok(reserve.saturating_add(token.balance(node, self.float, at)?))
+    /// How much of what was logged as deposited the balances bear out, unless the token fails to give them.
+    /// A token may take a fee.
+    fn arrived(
+        &self,
+        node: &Node,
+        token: &Token,
+        flow: &Flow,
+        head: &Head,
+    ) -> Result<Option<U256>> {
+        let held = |at: &Head| -> Result<Option<U256>> {
+            let reserve = token.balance_if_any(node, self.vault.reserve, at)?;
+            let float = token.balance_if_any(node, self.float, at)?;
+            Ok(reserve.zip(float).map(|(reserve, float)| reserve.saturating_add(float)))
         };
-        let before = held(&node.head(head.number.saturating_sub(1))?)?;
-        Ok(held(head)?.saturating_add(flow.outward).saturating_sub(before).min(flow.inward))
+        let both = held(&node.head_with(head.parent_hash)?)?.zip(held(head)?);
+        Ok(both.map(|(before, after)| {
+            after.saturating_add(flow.outward).saturating_sub(before).min(flow.inward)
+        }))
     }
 
-    fn items(self, node: &Node, head: &Head) -> Result<Vec<GateItem>> {
+    fn items(
+        self,
+        node: &Node,
+        head: &Head,
+        refusal: &mut Option<String>,
+    ) -> Result<Vec<GateItem>> {
         let mut shares = BTreeMap::new();
         for token in &self.tokens {
             if let Some(flow) = self.flows.get(&token.address).filter(|it| !it.inward.is_zero()) {
-                shares.insert(token.asset, (self.arrived(node, token, flow, head)?, flow.inward));
+                let arrived = unless_refused(self.arrived(node, token, flow, head), refusal)?;
+                shares.insert(token.asset, (arrived.unwrap_or(Some(flow.inward)), flow.inward));
             }
         }
         let mut items = vec![];
@@ -182,14 +243,18 @@ impl<'a> Reader<'a> {
                 }
                 Entry::Deposit { token, raw, from, owner, reference } => {
                     let Some(&(arrived, logged)) = shares.get(&token.asset) else { continue };
-                    let is_whole = arrived == logged;
+                    let is_whole = arrived == Some(logged);
                     // The gate parks a deposit whose `to` is not just a key.
                     let to = match owner {
                         Some(owner) if is_whole => owner.to_string(),
+                        Some(owner) if arrived.is_none() => {
+                            format!("{owner}, from {from}, unconfirmed")
+                        }
                         Some(owner) => format!("{owner}, from {from}, arrived short"),
                         None => format!("from {from}"),
                     };
-                    let raw = if is_whole { raw } else { raw.saturating_mul(arrived) / logged };
+                    let short = arrived.filter(|_| !is_whole);
+                    let raw = short.map_or(raw, |it| raw.saturating_mul(it) / logged);
                     let mut left = token.amount_floor(raw);
                     while left > Amount::ZERO {
                         let (asset, amount) = (token.asset, left.min(Amount::MAX));
@@ -254,8 +319,7 @@ mod tests {
             ),
             ([start(1), start(2), end.clone(), moved, end], [(1, true), (2, false)]),
         ] {
-            let (tokens, entries, flows) = (vault.tokens_at(0), vec![], BTreeMap::new());
-            let mut reader = Reader { vault: &vault, number: 0, float, tokens, entries, flows };
+            let mut reader = Reader::new(&vault, 0);
             reader.read(&Executed {
                 hash: B256::ZERO,
                 to: None,

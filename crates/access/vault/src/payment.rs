@@ -2,9 +2,9 @@
 //!
 //! A payment's call ends with its whole redemption, so that the chain alone can tell a restored ledger of it.
 
-use chain::abi::Safe::{SafeMultiSigTransaction, execTransactionCall, nonceCall};
-use chain::{Address, Bytes, Call, Head, Node, U256};
-use wire::{GateItem, GateReport, GateSlot, GateView, Redemption, SlotPurpose, Stamp};
+use chain::abi::Safe::{SafeMultiSigTransaction, execTransactionCall};
+use chain::{Address, Bytes, Call, U256};
+use wire::{GateItem, GateReport, Redemption, SlotPurpose, Stamp};
 
 use crate::maintenance::Maintenance;
 use crate::{Error, Result, Vault};
@@ -43,28 +43,6 @@ fn is_reportable(redemption: &Redemption) -> bool {
     let report =
         GateReport { restore: Stamp(0), after: 0, upto: 1, mark, at_end: false, items, reserves };
     report.check().is_ok()
-}
-
-/// The float as of the last block that a gate has read. Its next nonce there is the gate's next slot.
-pub(crate) struct Float {
-    pub address: Address,
-    nonce: u64,
-    slot: u64,
-}
-
-impl Float {
-    pub fn read(vault: &Vault, node: &Node, gate: &GateView, read: &Head) -> Result<Self> {
-        let address = vault.float_at(read.number);
-        Ok(Self { address, nonce: nonce(node, address, read)?, slot: gate.progress.next_slot })
-    }
-
-    pub fn nonce_of(&self, slot: &GateSlot) -> u64 {
-        self.nonce.saturating_add(slot.slot - self.slot)
-    }
-}
-
-pub(crate) fn nonce(node: &Node, float: Address, at: &Head) -> Result<u64> {
-    Ok(node.read(float, nonceCall {}, at)?.saturating_to())
 }
 
 impl Vault {

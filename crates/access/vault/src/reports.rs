@@ -2,14 +2,17 @@
 //! signers agree however far each one's node has got.
 
 use chain::Head;
-use wire::{Amount, GATE_ITEMS_MAX, GateItem, GatePhase, GateReport, GateReserve, GateView};
+use wire::{
+    Amount, AssetId, GATE_ITEMS_MAX, GateItem, GatePhase, GateReport, GateReserve, GateView,
+};
 
 use crate::balances::books;
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, far_back};
+use crate::float::{nonce, nonce_if_any};
 use crate::log::numbered;
 use crate::maintenance::{Stock, due};
-use crate::payment::nonce;
-use crate::{Error, Reserve, Result, Signer};
+use crate::reserve::require_checked;
+use crate::{Error, Reserve, Result, Round, Signer};
 
 /// This leaves room for a call.
 const ITEMS_MAX: usize = GATE_ITEMS_MAX - 1;
@@ -21,13 +24,18 @@ impl Signer {
         gate: &GateView,
         read: &Head,
         finalized: &Head,
+        round: &mut Round,
     ) -> Result<Option<GateReport>> {
         let (mut cursor, mut last) = (self.vault.cursor(gate.progress.cursor), read.hash());
         while cursor.block <= finalized.number {
-            let block = self.log.block(&self.vault, &self.node, cursor.block)?;
+            let block =
+                self.log.block((&self.vault, &self.node), &mut self.follower, cursor.block)?;
+            let block = block.ok_or_else(far_back)?;
+            if let Some(message) = block.refusal.clone() {
+                Err(chain::Error::Refused { method: "eth_call".into(), message })?;
+            }
             let head = &block.head;
             if last != if cursor.item == 0 { head.parent_hash } else { head.hash() } {
-                self.log = Default::default();
                 let cause = format!("a finalized block before {} was replaced", head.number);
                 return Err(Error::Disagreement(cause));
             }
@@ -44,7 +52,7 @@ impl Signer {
             if left.len() > ITEMS_MAX {
                 report.upto = Cursor { item: cursor.item + ITEMS_MAX, ..cursor }.position();
             } else {
-                self.end_with(head, finalized, gate, &mut report)?;
+                self.end_with(head, finalized, gate, &mut report, round)?;
             }
             return Ok(Some(report));
         }
@@ -57,6 +65,7 @@ impl Signer {
         finalized: &Head,
         gate: &GateView,
         report: &mut GateReport,
+        round: &mut Round,
     ) -> Result<()> {
         let (vault, node) = (&self.vault, &self.node);
         report.upto = Cursor::after(head.number).position();
@@ -67,11 +76,21 @@ impl Signer {
             report.at_end = is_later
                 && float == vault.float_at(finalized.number)
                 && nonce(node, float, head)? == nonce(node, float, finalized)?;
+            if let Some(old) = vault.outgoing(node, head.number, head)? {
+                report.at_end &=
+                    nonce_if_any(node, old, head)? == nonce_if_any(node, old, finalized)?;
+            }
         }
 
         let mut stocks = vec![];
         for token in vault.tokens_at(head.number) {
-            let (asset, balances) = (token.asset, vault.balances(node, token, head)?);
+            let (asset, balances) = match vault.balances(node, token, head) {
+                Err(error @ Error::Chain(chain::Error::Refused { .. })) => {
+                    round.problems.push(error);
+                    continue;
+                }
+                balances => (token.asset, balances?),
+            };
             let settled = report.items.iter().map(|item| match item {
                 GateItem::Used { redemption: Some(it), .. } if it.asset == asset => it.amount.0,
                 _ => 0,
@@ -84,24 +103,46 @@ impl Signer {
             });
             stocks.push(Stock { token, balances, unpaid });
         }
-        self.reserve.advance(vault, node, head)?;
-        let call = due(vault, node, gate, (&stocks, &self.reserve), head)?;
-        report.items.extend(call.map(|it| GateItem::Call { call: it.to_string() }));
+        // A token that is not read yet, or that the node refuses to read, waits while the others go on.
+        for asset in gate.terms.assets.iter().map(|it| it.asset) {
+            if let Err(place) = report.reserves.binary_search_by_key(&asset, |it| it.asset) {
+                let held = held_by_the_books(gate, &report.items, asset);
+                report
+                    .reserves
+                    .insert(place, GateReserve { asset, held, payable: Some(Amount::ZERO) });
+            }
+        }
+        if self.follower.has_searched_all() {
+            let reserve = Reserve::after(&self.follower, head);
+            let call = due(vault, node, gate, (&stocks, &reserve), head)?;
+            report.items.extend(call.map(|it| GateItem::Call { call: it.to_string() }));
+        }
         Ok(())
     }
 
     /// A new gate credits nothing until the contracts are sound, and their delays are in force.
-    pub(crate) fn require_opened(&self, gate: &GateView, finalized: &Head) -> Result<()> {
+    pub(crate) fn require_opened(&mut self, gate: &GateView, finalized: &Head) -> Result<()> {
         if gate.progress.cursor > 0 || gate.progress.phase != GatePhase::Open {
             return Ok(());
         }
-        let inspect = |at: &Head| {
-            self.vault.inspect(&self.node, &Reserve::read(&self.vault, &self.node, at)?, at)
-        };
-        inspect(&self.node.latest()?)?;
+        require_checked(&self.follower)?;
+        let (latest, vault) = (self.follower.read_tail()?, &self.vault);
+        let inspect = |at| vault.inspect(&self.node, &Reserve::after(&self.follower, at));
+        inspect(&latest)?;
         inspect(finalized).map_err(|error| match error {
             Error::Chain(_) => error,
             _ => Error::NotReady("the block in which the vault opens is not final yet".into()),
         })
     }
+}
+
+/// What the gate will take the vault to hold after `items`, if it is told nothing new.
+fn held_by_the_books(gate: &GateView, items: &[GateItem], of: AssetId) -> Amount {
+    Amount(items.iter().fold(books(gate, of).reserve.0, |held, item| match item {
+        GateItem::Deposit { asset, amount, .. } if *asset == of => held.saturating_add(amount.0),
+        GateItem::Used { redemption: Some(it), succeeded: true, .. } if it.asset == of => {
+            held.saturating_sub(it.amount.0)
+        }
+        _ => held,
+    }))
 }

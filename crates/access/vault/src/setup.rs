@@ -8,7 +8,7 @@ use chain::abi::Safe::setupCall;
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
 use chain::{Address, B256, Bytes, Call, Code, Node, Sender, Simulated, U256};
 
-use crate::changes::allow;
+use crate::changes::Edit;
 use crate::file::seconds;
 use crate::reserve::{ADMIN, GUARDIAN, OPERATOR, PAYER};
 use crate::{Error, LaterFloat, NOTICE, Result, Vault, require};
@@ -56,9 +56,7 @@ impl Founding<'_> {
     pub fn vault(&self, plan: Vault) -> Result<Vault> {
         plan.check()?;
         let latest = self.node.latest()?;
-        plan.tokens
-            .iter()
-            .try_for_each(|it| it.balance(self.node, plan.operators, &latest).map(drop))?;
+        plan.tokens.iter().try_for_each(|it| it.check_fit(self.node, &latest))?;
         let ((float, made_float), founder) = (self.float(&plan)?, self.sender.address());
         let bytecode = [&self.contracts.manager[..], &founder.abi_encode()].concat();
         let (reserve, receipt) = self.sender.deploy(&bytecode.into())?;
@@ -71,7 +69,7 @@ impl Founding<'_> {
             vault.members(float).into_iter().partition(|((role, _), _)| *role == ADMIN);
         let grant = |((role, account), delay)| grantRoleCall { role, account, delay }.abi_encode();
         calls.extend(others.into_iter().map(grant));
-        calls.extend(vault.tokens.iter().map(|it| allow(it.address).abi_encode()));
+        calls.extend(vault.tokens.iter().map(|it| Edit::Allow { token: it.address }.data().into()));
         calls.extend([
             setRoleGuardianCall { role: PAYER, guardian: GUARDIAN }.abi_encode(),
             setRoleAdminCall { role: PAYER, admin: OPERATOR }.abi_encode(),
@@ -89,7 +87,7 @@ impl Founding<'_> {
     /// Deploys a Safe that takes the float's place from the block `since` on, and adds it to `vault`.
     pub fn later_float(&self, vault: &mut Vault, since: u64) -> Result<Address> {
         let mut changed = vault.clone();
-        changed.later_floats.push(LaterFloat { address: Address::ZERO, since });
+        changed.later_floats.push(LaterFloat { address: Address::ZERO, since, handover: true });
         changed.check()?;
         let require_later = || {
             let latest = self.node.latest()?.number;
@@ -98,7 +96,7 @@ impl Founding<'_> {
         require_later()?;
         let (address, made) = self.float(vault)?;
         require_later()?;
-        vault.later_floats.push(LaterFloat { address, since });
+        vault.later_floats.push(LaterFloat { address, since, handover: true });
         vault.deployed_by.push(made);
         Ok(address)
     }

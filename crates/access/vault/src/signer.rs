@@ -5,18 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Address, B256, Head, Node, Wallet};
+use chain::{Address, B256, Follower, Head, Node, Wallet};
 use serde::{Deserialize, Serialize};
 use wire::{
-    Action, GATE_HEARTBEAT, GatePhase, GateReport, GateView, Hash, Key, SlotPurpose, Stamp,
+    Action, Amount, GATE_HEARTBEAT, GatePhase, GateReport, GateView, Hash, Key, SlotPurpose, Stamp,
 };
 
-use crate::balances::books;
+use crate::balances::{UNREAD_MAX, books};
 use crate::cursor::Cursor;
+use crate::float::Float;
 use crate::log::{Log, numbered};
 use crate::maintenance::Maintenance;
-use crate::payment::Float;
-use crate::{Error, Reserve, Result, Vault, require};
+use crate::reserve::CHECKED_IN_A_ROUND;
+use crate::{Error, Result, Vault, require};
 
 /// How many blocks one round checks, so that a signer that is far behind saves its progress.
 const CHECKED_AT_ONCE_MAX: u64 = 1_000;
@@ -27,10 +28,13 @@ pub struct Signer {
     key: Key,
     wallet: Wallet,
     pub(crate) log: Log,
-    /// As of the last report.
-    pub(crate) reserve: Reserve,
+    /// Keep its progress over a restart, or it checks every block again.
+    pub follower: Follower,
     /// Keep this over a restart, or the next round reads the chain again from the vault's start.
     pub checked: Option<Checked>,
+    /// The same, past a block whose state the node has pruned. It takes such deposits to have arrived whole,
+    /// which stands only if the gate comes to the same.
+    presumed: Option<Checked>,
     /// Those of the last round, by digest, since signing takes far longer than hashing.
     signatures: BTreeMap<B256, String>,
 }
@@ -53,22 +57,26 @@ pub struct Round {
 }
 
 impl Round {
-    fn note<T>(&mut self, result: Result<T>) -> Option<T> {
-        result.map_err(|problem| self.problems.push(problem)).ok()
+    pub(crate) fn note<T>(&mut self, result: Result<T, impl Into<Error>>) -> Option<T> {
+        result.map_err(|problem| self.problems.push(problem.into())).ok()
     }
 }
 
 impl Signer {
     /// `key` is its name at the gate, and `wallet` is one of the float's owners.
     pub fn new(vault: Vault, node: Node, key: Key, wallet: Wallet) -> Self {
-        let (log, reserve, checked, signatures) = Default::default();
-        Self { vault, node, key, wallet, log, reserve, checked, signatures }
+        let (follower, (log, checked, presumed, signatures)) =
+            (vault.follower(&node), Default::default());
+        Self { vault, node, key, wallet, log, follower, checked, presumed, signatures }
     }
 
     /// `gate` must come from a replica that this signer trusts, whose clock then read `now`.
     pub fn round(&mut self, gate: &GateView, now: Stamp) -> Round {
         let mut round = Round::default();
-        let Some((read, finalized)) = round.note(self.begin(gate)) else { return round };
+        let Some(finalized) = round.note(self.follower.advance()) else { return round };
+        round.note(self.follower.check(CHECKED_IN_A_ROUND));
+        round.note(self.follower.search());
+        let Some(read) = round.note(self.begin(gate, &finalized)) else { return round };
         // It signs all the same, since a float that needs every owner needs the old key to replace it.
         let (own, signers) = (self.wallet.address(), &self.vault.signers);
         round.note(require(
@@ -77,10 +85,11 @@ impl Signer {
         ));
         let is_true = round.note(self.check(gate));
         if let Some(is_true) = is_true {
-            let endorsed = self.endorse(gate, &read, is_true, &mut round);
+            let endorsed = self.endorse(gate, (&read, &finalized), is_true, &mut round);
             round.note(endorsed);
         }
-        if let Some(report) = round.note(self.report(gate, &read, &finalized)) {
+        let report = self.report(gate, &read, &finalized, &mut round);
+        if let Some(report) = round.note(report) {
             let heard = gate.heard.iter().find(|it| it.signer == self.key);
             let is_due = is_true.is_some()
                 && heard.is_some_and(|it| now.since(it.heard_at) >= GATE_HEARTBEAT);
@@ -98,7 +107,8 @@ impl Signer {
 
     /// Ends a disagreement over deposits, or over which payments succeeded, by taking the gate's word.
     pub fn accept(&mut self, gate: &GateView) -> Result<()> {
-        self.vault.confirm(&self.node, &self.node.finalized()?, &gate.into())?;
+        let finalized = self.follower.advance()?;
+        self.vault.confirm(&self.node, &finalized, &gate.into())?;
         let end = self.vault.cursor(gate.progress.cursor);
         let mut checked = self.catch_up(gate)?;
         while self.vault.cursor(checked.cursor) < end {
@@ -114,57 +124,68 @@ impl Signer {
         Ok(())
     }
 
-    /// The last block that the gate has read, and the last that is final.
-    fn begin(&self, gate: &GateView) -> Result<(Head, Head)> {
+    /// The last block that the gate has read.
+    fn begin(&mut self, gate: &GateView, finalized: &Head) -> Result<Head> {
         let cause = format_args!("{} is not one of the gate's signers", self.key);
         require(gate.terms.signers.contains(&self.key), cause)?;
         self.vault.check_gate(gate)?;
         if gate.progress.phase == GatePhase::Unconfirmed {
             return Err(Error::NotReady("operators must confirm the restored gate's terms".into()));
         }
-        let finalized = self.node.finalized()?;
-        let read = self.vault.confirm(&self.node, &finalized, &gate.into())?;
-        self.require_opened(gate, &finalized).map(|()| (read, finalized))
+        let read = self.vault.confirm_final(&mut self.follower, finalized, &gate.into())?;
+        self.require_opened(gate, finalized).map(|()| read)
     }
 
     /// Whether each deposit and payment that the gate has taken is the chain's. That is not known yet if
     /// this signer is catching up, or if a restore has taken the gate back.
     fn check(&mut self, gate: &GateView) -> Result<bool> {
         let checked = self.catch_up(gate)?;
-        match self.vault.cursor(checked.cursor) == self.vault.cursor(gate.progress.cursor) {
-            true if checked.digest != gate.digest => Err(Error::Disagreement(
-                "the gate has taken other deposits or payments than the chain has".into(),
-            )),
-            is_level => Ok(is_level),
+        if self.vault.cursor(checked.cursor) != self.vault.cursor(gate.progress.cursor) {
+            return Ok(false);
         }
+        match (checked.digest == gate.digest, self.presumed.take()) {
+            (true, _) => self.checked = Some(checked),
+            (false, None) => Err(Error::Disagreement(
+                "the gate has taken other deposits or payments than the chain has".into(),
+            ))?,
+            (false, Some(_)) => Err(Error::Disagreement(
+                "the gate differs from the chain's logs, and the node lacks the old balances that could say why; use a node that has them, or `--accept`".into(),
+            ))?,
+        }
+        Ok(true)
     }
 
     fn catch_up(&mut self, gate: &GateView) -> Result<Checked> {
         let (vault, digest, next_slot) = (&self.vault, Hash([0; 32]), gate.terms.first_slot);
         let first = Checked { reserve: vault.reserve, cursor: 0, next_slot, digest };
-        let checked = self.checked.get_or_insert(first);
         let end = vault.cursor(gate.progress.cursor);
+        let mut checked = self.presumed.or(self.checked).unwrap_or(first);
         for _ in 0..CHECKED_AT_ONCE_MAX {
             let from = vault.cursor(checked.cursor);
             if from >= end {
                 break;
             }
-            let items = &self.log.block(vault, &self.node, from.block)?.items;
-            let upto = Cursor::after(from.block).min(end);
+            let block = self.log.block((vault, &self.node), &mut self.follower, from.block)?;
+            let Some(block) = block else { break };
+            let (items, upto) = (&block.items, Cursor::after(from.block).min(end));
             let count = if upto.block == from.block { upto.item } else { items.len() };
             let items = items.get(from.item..count.min(items.len())).unwrap_or_default();
             for item in numbered(items, &mut checked.next_slot) {
                 checked.digest = item.extend(checked.digest);
             }
             checked.cursor = upto.position();
+            match self.presumed.is_some() || block.refusal.is_some() {
+                true => self.presumed = Some(checked),
+                false => self.checked = Some(checked),
+            }
         }
-        Ok(*checked)
+        Ok(checked)
     }
 
     fn endorse(
         &mut self,
         gate: &GateView,
-        read: &Head,
+        (read, finalized): (&Head, &Head),
         is_true: bool,
         round: &mut Round,
     ) -> Result<()> {
@@ -172,10 +193,26 @@ impl Signer {
         if gate.slots.is_empty() || !self.vault.is_whole(&gate.into()) {
             return Ok(());
         }
-        let float = Float::read(&self.vault, &self.node, gate, read)?;
+        let (vault, node) = (&self.vault, &self.node);
+        let (float, mut slots) = (Float::read(vault, node, gate, read)?, &gate.slots[..]);
+        let outgoing = vault.outgoing(node, read.number, read)?;
+        if let Some(old) = outgoing {
+            if Float::owing(vault, node, gate, (old, read))?.is_some() {
+                return Ok(());
+            }
+            // The old float could still take this slot, so the new one starts with a call that fits any.
+            slots = &slots[..1];
+        } else if float.address != vault.float_at(finalized.number + UNREAD_MAX) {
+            // A signature that came late could complete a payment after the others had given it up.
+            return Ok(());
+        }
         let mut solvent = BTreeMap::new();
-        for slot in &gate.slots {
-            let transaction = self.vault.transaction(float.address, self.agreed(&slot.purpose))?;
+        for slot in slots {
+            let agreed = match outgoing {
+                Some(_) => &SlotPurpose::Empty,
+                None => self.agreed(gate, read, &slot.purpose),
+            };
+            let transaction = self.vault.transaction(float.address, agreed)?;
             let digest =
                 transaction.digest(self.vault.chain_id, float.address, float.nonce_of(slot));
             let signature =
@@ -190,8 +227,10 @@ impl Signer {
                     || self.vault.require_held(&self.node, asset, books(gate, asset).owed, read);
                 *solvent.entry(asset).or_insert_with(|| round.note(check()).is_some())
             };
-            let is_approved = match (&slot.purpose, Maintenance::of(&slot.purpose)) {
+            let is_approved = match (agreed, Maintenance::of(agreed)) {
                 (SlotPurpose::Pay { redemption }, _) => is_true && is_solvent(redemption.asset),
+                // It may be paid in a later slot, so the gate must have counted the earlier ones truly.
+                _ if slot.purpose.redemption().is_some() => is_true,
                 // A refill's tokens stay in the vault, and the guardians judge its amount.
                 (_, Some(refill)) if refill.asset().is_some() => is_true,
                 _ => true,
@@ -204,17 +243,29 @@ impl Signer {
         Ok(())
     }
 
-    /// A change of signer that this one's file lacks is signed as nothing. A majority at the gate could
-    /// otherwise give itself the float.
-    fn agreed<'a>(&self, purpose: &'a SlotPurpose) -> &'a SlotPurpose {
+    /// What must not run is signed as nothing, so that it holds up no later slot. A payment then waits at
+    /// the gate again.
+    fn agreed<'a>(
+        &self,
+        gate: &GateView,
+        read: &Head,
+        purpose: &'a SlotPurpose,
+    ) -> &'a SlotPurpose {
         let signers = &self.vault.signers;
-        match Maintenance::of(purpose) {
-            Some(Maintenance::ReplaceSigner { old, next, .. })
-                if signers.contains(&old) || !signers.contains(&next) =>
-            {
-                &SlotPurpose::Empty
+        let is_agreed = match (purpose.redemption(), Maintenance::of(purpose)) {
+            (Some(it), _) => {
+                let books = books(gate, it.asset);
+                // A payment from before its token's first block would not be reported as one.
+                self.vault.token(it.asset).is_ok_and(|it| it.since <= read.number)
+                    && books.short() == Amount::ZERO
+                    && books.payable != Some(Amount::ZERO)
             }
-            _ => purpose,
-        }
+            // A majority at the gate could otherwise give itself the float.
+            (_, Some(Maintenance::ReplaceSigner { old, next, .. })) => {
+                !signers.contains(&old) && signers.contains(&next)
+            }
+            _ => true,
+        };
+        if is_agreed { purpose } else { &SlotPurpose::Empty }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::aliases::U48;
 use alloy_primitives::{Address, B256};
-use alloy_sol_types::SolInterface;
+use alloy_sol_types::{SolInterface, SolValue};
 
 use super::state::{Run, require};
 use crate::abi::AccessManager::{AccessManagerCalls as Calls, *};
@@ -81,6 +81,10 @@ impl Run {
     pub fn call_manager(&mut self, from: Address, at: Address, data: &[u8]) -> Option<Vec<u8>> {
         let time = self.time;
         match Calls::abi_decode(data).ok()? {
+            Calls::hasRole(it) => {
+                let delay = self.manager(at).delay(it.role, it.account, time);
+                return Some((delay.is_some(), delay.unwrap_or(0)).abi_encode_params());
+            }
             Calls::multicall(it) => {
                 it.calls.iter().try_for_each(|data| self.call(from, at, data).map(drop))?;
             }
@@ -179,7 +183,11 @@ impl Run {
     fn grant(&mut self, at: Address, grantRoleCall { role, account, delay }: grantRoleCall) {
         let (time, manager) = (self.time, self.manager(at));
         let since = time + manager.role(role).grant.at(time).unwrap_or(0);
-        let earlier = manager.members.insert((role, account), Delay { seconds: delay, since });
+        let earlier = manager.members.get(&(role, account)).copied();
+        // A member whose delay changes keeps its first day, and the log does not repeat that.
+        let member = Delay { seconds: delay, since: earlier.map_or(since, |it| it.since) };
+        manager.members.insert((role, account), member);
+        let since = if earlier.is_some() { time } else { since };
         let since = U48::saturating_from(since);
         self.emit(at, RoleGranted { role, account, delay, since, isNew: earlier.is_none() });
     }

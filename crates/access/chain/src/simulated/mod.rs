@@ -2,6 +2,7 @@
 //! no EVM and no gas: its contracts are models, which tests hold to the published ones on anvil.
 
 mod file;
+mod habits;
 mod manager;
 mod rpc;
 mod safe;
@@ -10,7 +11,7 @@ mod token;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root};
 use alloy_consensus::{Header, Receipt, ReceiptEnvelope, Sealed, Transaction, TxEnvelope};
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use self::file::Line;
+pub use self::habits::Habits;
 use self::state::{Run, State};
 use crate::{GWEI, Head, Node, Transport};
 
@@ -38,6 +40,8 @@ struct Block {
 struct Blocks {
     all: Vec<Block>,
     numbers: HashMap<B256, usize>,
+    /// The blocks that the last reorg took out, which a backend that stopped then would still have.
+    orphans: Vec<Block>,
     /// The transactions that wait for a block, by sender and nonce.
     pool: BTreeMap<(Address, u64), TxEnvelope>,
     /// Whether each transaction gets a block at once.
@@ -66,6 +70,7 @@ impl Simulated {
         Arc::new(Self(Mutex::new(Blocks {
             numbers: [(head.hash(), 0)].into(),
             all: vec![Block { head, transactions, receipts, created, state }],
+            orphans: vec![],
             pool: BTreeMap::new(),
             mines_at_once: true,
             base_fee: GWEI as u64,
@@ -100,6 +105,8 @@ impl Transport for Simulated {
     fn exchange(&self, request: &Value) -> crate::Result<Value> {
         Ok(self.0.lock().answer(request))
     }
+
+    fn wait(&self, _: Duration) {}
 }
 
 impl Blocks {
@@ -167,7 +174,7 @@ impl Blocks {
 
     /// Takes out every block after the first `count`, with their transactions.
     fn reorganise(&mut self, count: usize) {
-        self.all.truncate(count.max(1));
+        self.orphans = self.all.split_off(count.clamp(1, self.all.len()));
         self.numbers.retain(|_, number| *number < self.all.len());
         self.reorgs += 1;
     }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::state::Run;
 use super::{Block, Blocks, Simulated};
-use crate::GWEI;
+use crate::{Filter, GWEI};
 
 type Answer<T = Value> = Result<T, String>;
 
@@ -20,7 +20,7 @@ fn parse<T: DeserializeOwned>(value: &Value) -> Answer<T> {
     T::deserialize(value).map_err(|error| format!("invalid params: {error}"))
 }
 
-fn number(value: &Value) -> Answer<u64> {
+pub(super) fn number(value: &Value) -> Answer<u64> {
     Ok(parse::<U64>(value)?.to())
 }
 
@@ -50,15 +50,6 @@ impl Blocks {
             }
             "eth_getBlockReceipts" => json!(self.block(first)?.receipts),
             "eth_getTransactionReceipt" => self.receipt(parse(first)?).unwrap_or_default(),
-            "eth_getTransactionByHash" => {
-                let hash: B256 = parse(first)?;
-                json!(
-                    self.all
-                        .iter()
-                        .flat_map(|it| &it.transactions)
-                        .find(|it| *it.tx_hash() == hash)
-                )
-            }
             "eth_getLogs" => self.logs(first)?,
             "eth_getCode" => json!(self.block(second)?.state.code(parse(first)?)),
             "eth_getTransactionCount" => {
@@ -100,7 +91,7 @@ impl Blocks {
         Ok(())
     }
 
-    fn block(&self, name: &Value) -> Answer<&Block> {
+    pub(super) fn block(&self, name: &Value) -> Answer<&Block> {
         let (name, last) = (name.get("blockHash").unwrap_or(name), self.all.len() - 1);
         let number = match name.as_str() {
             Some("latest" | "pending") => Some(last),
@@ -123,12 +114,21 @@ impl Blocks {
         })
     }
 
-    fn logs(&self, filter: &Value) -> Answer {
-        let address: Address = parse(&filter["address"])?;
-        let (first, last) = (number(&filter["fromBlock"])?, number(&filter["toBlock"])?);
+    fn logs(&self, query: &Value) -> Answer {
+        let addresses = parse(&query["address"]).or_else(|_| parse(&json!([query["address"]])))?;
+        let topics = parse::<Option<_>>(&query["topics"])?.unwrap_or_default();
+        let filter = Filter { addresses, topics };
+        let (first, last) = (number(&query["fromBlock"])?, number(&query["toBlock"])?);
         let blocks = self.all.get(first as usize..=last as usize).ok_or("invalid block range")?;
-        let logs = blocks.iter().flat_map(|it| &it.receipts).flat_map(|it| it.logs());
-        Ok(json!(Vec::from_iter(logs.filter(|it| it.address == address))))
+        let mut found = vec![];
+        for block in blocks {
+            let logs = block.receipts.iter().flat_map(|it| it.logs());
+            for mut log in logs.filter(|it| filter.matches(it)).map(|it| json!(it)) {
+                log["blockNumber"] = quantity(block.head.number);
+                found.push(log);
+            }
+        }
+        Ok(found.into())
     }
 
     fn accept(&mut self, signed: &Bytes) -> Answer<B256> {
@@ -155,7 +155,7 @@ impl Blocks {
 }
 
 impl Block {
-    fn to_json(&self, is_full: bool) -> Value {
+    pub(super) fn to_json(&self, is_full: bool) -> Value {
         let mut block = json!(self.head.inner());
         block["hash"] = json!(self.head.hash());
         block["transactions"] = match is_full {
@@ -172,6 +172,7 @@ impl Block {
             Some(to) => run.call(from.unwrap_or_default(), to, &data),
             None => run.deploy(Address::ZERO, &data).map(|()| vec![]),
         };
-        returned.map(Bytes::from).ok_or_else(|| "execution reverted".to_owned())
+        let halt = if run.met_invalid_opcode { "invalid opcode" } else { "execution reverted" };
+        returned.map(Bytes::from).ok_or_else(|| halt.to_owned())
     }
 }

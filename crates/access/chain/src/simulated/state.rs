@@ -27,6 +27,7 @@ pub struct Run {
     pub state: State,
     pub logs: Vec<Log>,
     pub time: u64,
+    pub met_invalid_opcode: bool,
     depth: usize,
 }
 
@@ -53,7 +54,7 @@ impl State {
 
 impl Run {
     pub fn new(state: &State, time: u64) -> Self {
-        Self { state: state.clone(), logs: vec![], time, depth: 0 }
+        Self { state: state.clone(), logs: vec![], time, met_invalid_opcode: false, depth: 0 }
     }
 
     pub fn emit(&mut self, address: Address, event: impl SolEvent) {

@@ -1,13 +1,13 @@
 //! An ERC-20 token with the odd habits of real ones, which anyone may switch on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolInterface, SolValue};
 
 use super::state::{Run, require};
 use crate::abi::TestToken::TestTokenCalls;
-use crate::abi::Token::{TokenCalls, Transfer};
+use crate::abi::Token::{Approval, TokenCalls, Transfer};
 
 #[derive(Clone, Default)]
 pub struct Token {
@@ -16,6 +16,8 @@ pub struct Token {
     frozen: BTreeMap<Address, u8>,
     fee_percent: u8,
     returns_nothing: bool,
+    paused: u8,
+    admitted: BTreeSet<Address>,
 }
 
 impl Token {
@@ -31,6 +33,8 @@ impl Token {
         match call {
             TestTokenCalls::setBalance(it) => *self.balance(it.owner) = it.balance,
             TestTokenCalls::freeze(it) => _ = self.frozen.insert(it.owner, it.how),
+            TestTokenCalls::pause(it) => self.paused = it.how,
+            TestTokenCalls::admit(it) => _ = self.admitted.insert(it.holder),
             TestTokenCalls::setHabits(it) => {
                 (self.fee_percent, self.returns_nothing) = (it.feePercent, it.returnsNothing);
             }
@@ -43,13 +47,24 @@ impl Run {
         let token = self.state.tokens.get_mut(&at)?;
         let (to, value) = match TokenCalls::abi_decode(data) {
             Ok(TokenCalls::decimals(_)) => return Some(U256::from(token.decimals).abi_encode()),
-            Ok(TokenCalls::balanceOf(it)) => return Some(token.balance(it.owner).abi_encode()),
+            Ok(TokenCalls::totalSupply(_)) => {
+                return Some(token.balances.values().sum::<U256>().abi_encode());
+            }
+            Ok(TokenCalls::balanceOf(it)) => {
+                return (token.paused != 3).then(|| token.balance(it.owner).abi_encode());
+            }
+            Ok(TokenCalls::approve(it)) => {
+                self.emit(at, Approval { owner: from, spender: it.spender, value: it.value });
+                return Some(true.abi_encode());
+            }
             Ok(TokenCalls::transfer(it)) => (it.to, it.value),
             Err(_) => {
                 token.adjust(TestTokenCalls::abi_decode(data).ok()?);
                 return Some(vec![]);
             }
         };
+        self.met_invalid_opcode = token.paused == 2;
+        require(token.paused == 0 && (token.admitted.is_empty() || token.admitted.contains(&to)))?;
         require([from, to].iter().all(|it| token.frozen.get(it) != Some(&1)))?;
         if token.frozen.get(&to) == Some(&2) {
             return Some(false.abi_encode());

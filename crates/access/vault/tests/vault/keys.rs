@@ -5,7 +5,7 @@ use chain::abi::AccessManager::{executeCall, grantRoleCall, scheduleCall};
 use chain::abi::Safe::{getOwnersCall, setupCall};
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
 use chain::abi::Token::transferCall;
-use chain::{Address, Bytes, Call};
+use chain::{Address, Bytes, Call, Executed};
 use tidewater_vault::{Reserve, Step, Token, Vault};
 use wire::{Action, Amount, AssetId, GateItem, GateReport, GateReserve, SecretKey};
 
@@ -20,11 +20,11 @@ on_both_chains! {
     a_founder_or_operators_who_keep_a_way_in_get_no_deposit,
 }
 
-fn reserve(world: &World) -> Reserve {
-    Reserve::read(&world.vault, &world.chain.node, &world.chain.node.latest().unwrap()).unwrap()
+pub fn reserve(world: &World) -> Reserve {
+    Reserve::read(&world.vault, &world.chain.node).unwrap()
 }
 
-fn transfer(world: &World, to: Address, whole: u64) -> Bytes {
+pub fn transfer(world: &World, to: Address, whole: u64) -> Bytes {
     transferCall { to, value: world.token().raw(usd(whole)) }.abi_encode().into()
 }
 
@@ -37,8 +37,8 @@ pub fn from_reserve(world: &World, to: Address, whole: u64) -> [Call; 2] {
 }
 
 /// Sends what `vault apply` would, and returns how many changes there were.
-fn apply(world: &World) -> usize {
-    let changes = world.vault.changes(&reserve(world), &world.chain.node.latest().unwrap());
+pub fn apply(world: &World) -> usize {
+    let changes = world.vault.changes(&reserve(world));
     for change in &changes {
         if let Step::Make(call) | Step::Announce(call) = &change.step {
             world.chain.sender("operators").run(call).unwrap();
@@ -93,7 +93,7 @@ fn stolen_keys_take_only_the_float_which_is_then_replaced(chain: Chain) {
     // Operators stop whatever the guardians might miss.
     world.guardian = None;
     world.steal(4, refill).unwrap();
-    let stop = world.vault.stop_float(&world.chain.node.latest().unwrap());
+    let stop = world.vault.stop_float(world.chain.node.latest().unwrap().number);
     world.chain.sender("operators").run(&stop).unwrap();
     world.chain.pass(DAY);
     assert!(world.steal(4, take_refill).is_err());
@@ -198,8 +198,7 @@ fn operators_and_the_trustee_wait_in_public(chain: Chain) {
     world.chain.pass(7 * DAY);
     assert_eq!((apply(&world), apply(&world)), (3, 0));
     world.chain.mine(100);
-    let (node, latest) = (&world.chain.node, world.chain.node.latest().unwrap());
-    world.vault.inspect(node, &reserve(&world), &latest).unwrap();
+    world.vault.inspect(&world.chain.node, &reserve(&world)).unwrap();
 
     let (trustee, [request, pay]) =
         (world.chain.sender("trustee"), from_reserve(&world, address("heir"), 9));
@@ -219,7 +218,9 @@ fn a_founder_or_operators_who_keep_a_way_in_get_no_deposit(chain: Chain) {
         refusal.unwrap_err().to_string()
     };
     // The same factory makes a Safe with a fallback handler.
-    let (factory, input) = node.input(sound.deployed_by[0]).unwrap().unwrap();
+    let block = node.receipt(sound.deployed_by[0]).unwrap().unwrap().block_number.to();
+    let Executed { to: factory, input, .. } =
+        node.executed(&node.head(block).unwrap()).unwrap().remove(0);
     let mut create = createProxyWithNonceCall::abi_decode(&input).unwrap();
     let setup = setupCall::abi_decode(&create.setup).unwrap();
     create.setup = setupCall { fallbackHandler: address("founder"), ..setup }.abi_encode().into();

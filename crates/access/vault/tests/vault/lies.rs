@@ -127,7 +127,7 @@ fn a_node_that_changes_a_block_is_not_believed(chain: Chain) {
     for (method, texts) in [
         ("eth_getBlockReceipts", amounts),
         ("eth_getBlockByHash", ["ann", "thief"].map(|it| account(it).to_string())),
-        ("eth_getBlockByNumber", [root, !root].map(|it| it.to_string())),
+        ("eth_getBlockByHash", [root, !root].map(|it| it.to_string())),
     ] {
         let node = Node::new(Arc::new(Liar(world.chain.node.clone(), method, texts)));
         for seat in 0..5 {

@@ -23,8 +23,11 @@ macro_rules! on_both_chains {
     };
 }
 
+mod changes;
+mod founders;
 mod keys;
 mod lies;
+mod nodes;
 mod refills;
 mod restores;
 mod tokens;

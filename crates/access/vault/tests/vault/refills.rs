@@ -3,7 +3,7 @@
 use chain::Call;
 use chain::abi::Token::transferCall;
 
-use crate::keys::from_reserve;
+use crate::keys::{from_reserve, reserve};
 use crate::world::*;
 
 on_both_chains! {
@@ -12,6 +12,7 @@ on_both_chains! {
     a_payment_that_goes_unreported_earns_no_second_refill,
     deposits_that_go_unreported_hide_no_payment,
     a_refill_that_is_repeated_at_once_is_judged_anew,
+    a_replica_that_is_cut_off_gets_no_refill_cancelled,
 }
 
 /// Runs everyone when the guardian would cancel, and again when the refill is ready.
@@ -95,4 +96,19 @@ fn a_refill_that_is_repeated_at_once_is_judged_anew(chain: Chain) {
     let [_, take] = from_reserve(&world, world.vault.float, 900);
     world.steal(4, take).unwrap();
     assert_no_second_refill(world);
+}
+
+fn a_replica_that_is_cut_off_gets_no_refill_cancelled(chain: Chain) {
+    let mut world = World::funded(chain);
+    world.withdraw("ann", 900);
+    world.settle();
+    world.chain.pass(DAY * 3 / 4);
+    world.settle();
+    let (mut guardian, stale) = (world.guardian.take().unwrap(), world.gate());
+    world.withdraw("bob", 10);
+    world.settle();
+    for _ in 0..5 {
+        assert!(guardian.round(Some((world.ledger_block, &stale))).is_empty());
+    }
+    assert_eq!(reserve(&world).requests().count(), 1);
 }

@@ -1,9 +1,10 @@
 //! Deposits and withdrawals, with reorgs, odd tokens, crowded blocks and dear gas.
 
-use chain::abi::TestToken::{freezeCall, setHabitsCall};
+use chain::abi::TestToken::{admitCall, freezeCall, pauseCall, setBalanceCall, setHabitsCall};
 use chain::abi::Token::transferCall;
 use chain::{Address, Call, GWEI, Simulated, U256};
 use serde_json::{Value, json};
+use tidewater_vault::{Token, Vault};
 use wire::{Action, Amount, GATE_SILENCE, SecretKey, Span};
 
 use crate::world::*;
@@ -16,6 +17,10 @@ on_both_chains! {
     a_payment_that_fails_is_refunded_and_holds_nobody_up,
     what_arrives_short_or_names_nobody_is_parked,
     a_vault_that_shrinks_or_is_frozen_pays_nothing,
+    a_token_that_is_paused_or_short_stops_only_itself,
+    a_deposit_whose_token_hides_its_balances_is_parked,
+    a_token_with_an_allowlist_goes_in_and_out,
+    a_token_with_more_units_than_a_ledger_can_count_is_refused,
     a_crowded_block_spans_reports,
     more_tokens_than_a_ledger_can_count_stop_no_withdrawal,
     a_restarted_carrier_outbids_its_own_payment,
@@ -181,8 +186,8 @@ fn a_vault_that_shrinks_or_is_frozen_pays_nothing(chain: Chain) {
         }
     }
     world.settle();
-    assert_eq!(world.gate().slots[0].endorsements, []);
-    assert_eq!(world.problems, ["reserve_short"].into());
+    assert_eq!((world.gate().slots, world.backlog().queued.len()), (vec![], 1));
+    assert_eq!(world.holds(address("ann")), usd(WEALTH - 1_000));
     let backing = world.vault.backing(&world.chain.node, &(&world.gate()).into()).unwrap();
     assert_eq!(backing.assets[0].short, usd(20));
     let cover = Action::Cover { asset: USD, amount: usd(20) };
@@ -190,6 +195,98 @@ fn a_vault_that_shrinks_or_is_frozen_pays_nothing(chain: Chain) {
     world.settle();
     assert_eq!(world.holds(address("ann")), usd(WEALTH - 990));
     world.assert_exact();
+}
+
+fn a_token_that_is_paused_or_short_stops_only_itself(chain: Chain) {
+    let mut world = World::funded(chain);
+    let token = world.add_token(5);
+    let issuer = world.chain.sender("issuer");
+    let fill = |owner, whole| {
+        let fill = setBalanceCall { owner, balance: token.raw(usd(whole)) };
+        issuer.run(&Call::new(token.address, &fill)).unwrap();
+    };
+    fill(address("ann"), 500);
+    world.settle();
+    let call =
+        world.vault.deposit(&world.chain.node, &world.gate(), (EUR, usd(500)), account("ann"));
+    world.chain.sender("ann").run(&call.unwrap()).unwrap();
+    world.refill();
+    for how in 1..=3 {
+        // Its slot is issued first, and signed only once the ledger knows of the pause.
+        let (to, fee_max) = (address("ann").to_string(), Amount::ZERO);
+        let redeem = Action::Redeem { asset: EUR, amount: usd(1), to, fee_max };
+        world.home.run(&SecretKey::from_phrase("ann"), redeem).unwrap();
+        issuer.run(&Call::new(token.address, &pauseCall { how })).unwrap();
+        world.withdraw("bob", 10);
+        world.deposit("bob", 1);
+        world.settle();
+        assert_eq!(world.gate().books[1].reserve, Amount::ZERO);
+        assert_eq!(world.holds(address("bob")), usd(WEALTH - 1_000 + 9 * u64::from(how)));
+        issuer.run(&Call::new(token.address, &pauseCall { how: 0 })).unwrap();
+        world.settle();
+        assert_eq!(world.holds_of(&token, address("ann")), usd(how.into()));
+        world.assert_exact();
+    }
+}
+
+fn a_deposit_whose_token_hides_its_balances_is_parked(chain: Chain) {
+    let mut world = World::open(chain);
+    let (token, latest) = (world.token().address, world.chain.node.latest().unwrap());
+    let calls = [world.deposit_call("ann", 7).unwrap(), Call::new(token, &pauseCall { how: 3 })];
+    world.chain.steer("evm_setAutomine", json!(false));
+    assert_eq!(world.chain.sender("ann").pursue(&latest, &calls, 100_000).unwrap(), 2);
+    world.chain.mine(1);
+    world.chain.steer("evm_setAutomine", json!(true));
+    world.call_token("issuer", pauseCall { how: 0 });
+    world.settle();
+    let parked = Vec::from_iter(world.backlog().parked.into_iter().map(|it| (it.amount, it.to)));
+    assert_eq!(
+        parked,
+        [(usd(7), format!("{}, from {}, unconfirmed", account("ann"), address("ann")))]
+    );
+    world.assert_exact();
+}
+
+fn a_token_with_an_allowlist_goes_in_and_out(chain: Chain) {
+    let mut world = World::open(chain);
+    for holder in [world.vault.reserve, world.vault.float, address("ann")] {
+        world.call_token("issuer", admitCall { holder });
+    }
+    world.deposit("ann", 300);
+    world.settle();
+    world.withdraw("ann", 300);
+    (0..2).for_each(|_| world.refill());
+    assert_eq!(world.holds(address("ann")), usd(WEALTH));
+    world.assert_exact();
+}
+
+fn a_token_with_more_units_than_a_ledger_can_count_is_refused(chain: Chain) {
+    let world = World::open(chain);
+    let balance = world.token().raw(usd(1)) * U256::from(590_000_000_000_000_u64);
+    world.call_token("issuer", setBalanceCall { owner: address("ann"), balance });
+    let found = |decimals| {
+        let plan = Vault {
+            tokens: vec![Token { decimals, ..world.token().clone() }],
+            ..world.vault.clone()
+        };
+        world.chain.found_at(&world.chain.node, |it| it.vault(plan))
+    };
+    assert!(found(19).unwrap_err().to_string().ends_with("give it at least 20 decimals"));
+    let token = &found(20).unwrap().tokens[0];
+    assert_eq!(token.raw(token.amount_floor(balance)), balance);
+}
+
+/// An open bug: `journal/bugs/vault/a-huge-transfer-is-credited-in-part.md`.
+#[test]
+#[should_panic(expected = "a part was lost")]
+fn a_transfer_is_counted_whole_although_the_supply_has_outgrown_the_ledger() {
+    let mut world = World::open(Chain::simulated());
+    let value = world.token().raw(Amount::MAX) * U256::from(20);
+    world.call_token("issuer", setBalanceCall { owner: address("ann"), balance: value });
+    world.call_token("ann", transferCall { to: world.vault.reserve, value });
+    world.settle();
+    let parked: i128 = world.backlog().parked.iter().map(|it| it.amount.wide()).sum();
+    assert_eq!(parked, 20 * Amount::MAX.wide(), "a part was lost");
 }
 
 fn a_crowded_block_spans_reports(chain: Chain) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use alloy_primitives::keccak256;
@@ -9,25 +10,29 @@ use alloy_sol_types::{SolCall, SolValue};
 use chain::abi::Safe::{execTransactionCall, nonceCall};
 use chain::abi::TestToken::setBalanceCall;
 use chain::abi::Token::transferCall;
-use chain::{Address, Bytes, Call, GWEI, Node, Sender, Simulated, U256, Wallet};
+use chain::{Address, Bytes, Call, GWEI, Habits, Node, Sender, Simulated, U256, Wallet};
 use collateral::Collateral;
 use fixtures::{Solo, deployment, gate_terms, key};
 use serde_json::{Value, json};
 use tidewater_vault::*;
 use wire::{
-    Action, Amount, AssetId, GateBacklog, GateTerms, GateView, Holdings, Key, LedgerId, Operation,
-    Outcome, Query, SecretKey, Span, Stamp, View,
+    Action, Amount, Asset, AssetId, GateAsset, GateBacklog, GateTerms, GateView, Holdings, Key,
+    LedgerId, Operation, Outcome, Query, SecretKey, Span, Stamp, View,
 };
 
 use crate::anvil::{self, Anvil};
 
 pub const HOME: LedgerId = LedgerId(1);
 pub const USD: AssetId = AssetId(0);
+/// It has no token until [`World::add_token`].
+pub const EUR: AssetId = AssetId(1);
 pub const HOUR: u64 = 3_600;
 pub const DAY: u64 = 24 * HOUR;
 /// What each person's wallet starts with.
 pub const WEALTH: u64 = 1_000_000;
 pub const PEOPLE: [&str; 2] = ["ann", "bob"];
+pub const CARRIER: usize = 5;
+pub const GUARDIAN: usize = 6;
 const STRIDE: u64 = 4;
 
 pub fn usd(whole: u64) -> Amount {
@@ -56,19 +61,32 @@ pub struct Chain {
     token_bytecode: Bytes,
     modules: PathBuf,
     anvil: Option<Anvil>,
+    simulated: Option<Arc<Simulated>>,
 }
 
 impl Chain {
     pub fn simulated() -> Self {
-        let (node, token_bytecode) = (Simulated::new().node(), Simulated::token_bytecode());
-        Self { node, id: Simulated::CHAIN_ID, token_bytecode, modules: PathBuf::new(), anvil: None }
+        let (chain, token_bytecode) = (Simulated::new(), Simulated::token_bytecode());
+        let (node, id, modules) = (chain.node(), Simulated::CHAIN_ID, PathBuf::new());
+        Self { node, id, token_bytecode, modules, anvil: None, simulated: Some(chain) }
     }
 
     pub fn anvil() -> Self {
         let (anvil, agent) = (Anvil::start(), ureq::Agent::config_builder().proxy(None).build());
         let node = Node::http(agent.into(), anvil.url.parse().unwrap());
         let (token_bytecode, modules) = (anvil::token_bytecode(), anvil::installed("node_modules"));
-        Self { id: node.chain_id().unwrap(), node, token_bytecode, modules, anvil: Some(anvil) }
+        Self {
+            id: node.chain_id().unwrap(),
+            node,
+            token_bytecode,
+            modules,
+            anvil: Some(anvil),
+            simulated: None,
+        }
+    }
+
+    pub fn node_with(&self, habits: Habits) -> Node {
+        self.simulated.as_ref().expect("anvil has no habits").node_with(habits)
     }
 
     pub fn steer(&self, method: &str, value: Value) -> Value {
@@ -98,9 +116,13 @@ impl Chain {
 
     /// It has ether.
     pub fn sender(&self, name: &str) -> Sender {
+        self.sender_at(&self.node, name)
+    }
+
+    pub fn sender_at(&self, node: &Node, name: &str) -> Sender {
         let ether = json!([address(name), U256::from(GWEI * GWEI * 1_000)]);
         self.node.ask::<Value>("anvil_setBalance", ether).unwrap();
-        Sender::new(self.node.clone(), wallet(name), self.id, 1_000 * GWEI)
+        Sender::new(node.clone(), wallet(name), self.id, 1_000 * GWEI)
     }
 
     pub fn deploy_token(&self, decimals: u16) -> Address {
@@ -109,9 +131,16 @@ impl Chain {
     }
 
     pub fn found<T>(&self, deploy: impl FnOnce(Founding) -> Result<T>) -> T {
-        let (sender, contracts) = (self.sender("founder"), Contracts::read(self.id, &self.modules));
-        deploy(Founding { node: &self.node, sender: &sender, contracts: &contracts.unwrap() })
-            .unwrap()
+        self.found_at(&self.node, deploy).unwrap()
+    }
+
+    pub fn found_at<T>(
+        &self,
+        node: &Node,
+        deploy: impl FnOnce(Founding) -> Result<T>,
+    ) -> Result<T> {
+        let contracts = Contracts::read(self.id, &self.modules).unwrap();
+        deploy(Founding { node, sender: &self.sender_at(node, "founder"), contracts: &contracts })
     }
 }
 
@@ -119,18 +148,23 @@ pub struct World {
     pub chain: Chain,
     pub vault: Vault,
     pub home: Solo<Collateral>,
+    /// What each server gets when it starts: the signers in order, and then the [`CARRIER`] and the [`GUARDIAN`].
+    pub nodes: [Node; 7],
     /// `None` while one is down.
     pub signers: Vec<Option<Signer>>,
     pub carrier: Option<Carrier>,
     pub guardian: Option<Guardian>,
     /// The codes of what the signers and the guardian met in the last round.
     pub problems: BTreeSet<&'static str>,
+    /// As the guardian sees it.
+    pub ledger_block: u64,
 }
 
 impl World {
     /// The vault has just been deployed. Its token has 18 decimals, and its float is to hold 100.
     pub fn unopened(chain: Chain) -> Self {
-        let deployment = deployment(1);
+        let mut deployment = deployment(1);
+        deployment.assets.push(Asset::volatile(EUR, "EUR", HOME, key("issuer", HOME, 0).public()));
         let token = Token {
             asset: USD,
             address: chain.deploy_token(18),
@@ -164,8 +198,18 @@ impl World {
         home.operate(Operation::SetGate { terms: Box::new(terms), cursor: None }).unwrap();
 
         let (signers, problems) = ((0..5).map(|_| None).collect(), BTreeSet::new());
-        let mut world =
-            Self { chain, vault, home, signers, carrier: None, guardian: None, problems };
+        let nodes = [(); 7].map(|()| chain.node.clone());
+        let mut world = Self {
+            chain,
+            vault,
+            home,
+            nodes,
+            signers,
+            carrier: None,
+            guardian: None,
+            problems,
+            ledger_block: 0,
+        };
         PEOPLE.iter().for_each(|it| world.set_balance(address(it), usd(WEALTH)));
         world.start_all();
         world
@@ -190,20 +234,25 @@ impl World {
     pub fn start_all(&mut self) {
         (0..5).for_each(|seat| self.start_signer(seat, &format!("signer {seat}")));
         self.start_carrier();
-        let (vault, node) = (self.vault.clone(), self.chain.node.clone());
-        self.guardian = Some(Guardian::new(vault, node, self.chain.sender("guardian")));
+        self.start_guardian("guardian");
+    }
+
+    pub fn start_guardian(&mut self, name: &str) {
+        let (vault, node) = (self.vault.clone(), &self.nodes[GUARDIAN]);
+        self.guardian = Some(Guardian::new(vault, node.clone(), self.chain.sender_at(node, name)));
     }
 
     /// It remembers nothing.
     pub fn start_signer(&mut self, seat: usize, name: &str) {
-        let (vault, node) = (self.vault.clone(), self.chain.node.clone());
+        let (vault, node) = (self.vault.clone(), self.nodes[seat].clone());
         self.signers[seat] =
             Some(Signer::new(vault, node, signer_key(seat).public(), wallet(name)));
     }
 
     pub fn start_carrier(&mut self) {
-        let (vault, node) = (self.vault.clone(), self.chain.node.clone());
-        self.carrier = Some(Carrier::new(vault, node, self.chain.sender("carrier"), 0));
+        let (vault, node) = (self.vault.clone(), &self.nodes[CARRIER]);
+        let sender = self.chain.sender_at(node, "carrier");
+        self.carrier = Some(Carrier::new(vault, node.clone(), sender, 0));
     }
 
     pub fn gate(&self) -> GateView {
@@ -232,9 +281,36 @@ impl World {
     }
 
     pub fn holds(&self, owner: Address) -> Amount {
+        self.holds_of(self.token(), owner)
+    }
+
+    pub fn holds_of(&self, token: &Token, owner: Address) -> Amount {
         let node = &self.chain.node;
-        self.token()
-            .amount_floor(self.token().balance(node, owner, &node.latest().unwrap()).unwrap())
+        token.amount_floor(token.balance(node, owner, &node.latest().unwrap()).unwrap())
+    }
+
+    pub fn mint_eur(&mut self, name: &str, whole: u64) {
+        let mint = Action::Mint {
+            asset: EUR,
+            grants: vec![wire::Grant { to: account(name), amount: usd(whole) }],
+        };
+        self.home.run(&key("issuer", HOME, 0), mint).unwrap();
+    }
+
+    /// Adds [`EUR`] to the reserve and the gate. Its first block is `blocks` after its deployment.
+    pub fn add_token(&mut self, blocks: u64) -> Token {
+        let address = self.chain.deploy_token(18);
+        let since = self.chain.node.latest().unwrap().number + blocks;
+        let token = Token { asset: EUR, address, since, ..self.token().clone() };
+        self.vault.tokens.push(token.clone());
+        crate::keys::apply(self);
+        self.start_all();
+        self.chain.pass(7 * DAY);
+        crate::keys::apply(self);
+        let mut terms = Box::new(self.gate().terms);
+        terms.assets.push(GateAsset { asset: EUR, ..terms.assets[0] });
+        self.home.operate(Operation::SetGate { terms, cursor: None }).unwrap();
+        token
     }
 
     pub fn call_token(&self, name: &str, call: impl SolCall) {
@@ -288,10 +364,12 @@ impl World {
     /// A guardian acts on a doubt only in its third round.
     pub fn guard(&mut self) {
         let gate = self.gate();
-        let problems = self
-            .guardian
-            .as_mut()
-            .and_then(|it| [(); 3].map(|()| it.round(Some(&gate))).into_iter().last());
+        let mut round = |it: &mut Guardian| {
+            self.ledger_block += 1;
+            it.round(Some((self.ledger_block, &gate)))
+        };
+        let problems =
+            self.guardian.as_mut().and_then(|it| [(); 3].map(|()| round(it)).into_iter().last());
         self.problems.extend(problems.iter().flatten().map(Error::code));
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use chain::{B256, Call, Node};
+use chain::{B256, Call, Node, Receipt};
 use client::Ledger;
 use serde_json::json;
 use tokio::time::sleep;
@@ -83,14 +83,20 @@ impl Deposit {
         };
         vault.check_depositor(&node, wallet.address(), asset.id, &call)?;
         let receipt = self.gas.sender(wallet, &node, vault.chain_id).run(&call)?;
+        vault.check_deposited(asset.id, &receipt)?;
         let (hash, mut block) = (receipt.transaction_hash, receipt.block_number.to::<u64>());
         let sent = format!("Sent {amount} {} in transaction {hash}.", asset.name);
         let mut text = format!("{sent} It is credited once block {block} is final.");
         if self.wait {
             print_aside(&text);
             let ledger = client.ledger(vault.ledger)?;
-            block =
-                wait_until_read(ledger, &vault, &node, hash).await.map_err(|it| it.after(true))?;
+            let read = wait_until_read(ledger, &vault, &node, hash).await;
+            let receipt = read.map_err(|it| it.after(true))?;
+            // A reorg may have run it again, with another result.
+            vault
+                .check_deposited(asset.id, &receipt)
+                .map_err(|it| Failure::from(it).after(true))?;
+            block = receipt.block_number.to();
             text = format!("{sent} {} has read it.", ledger.name());
         }
         let data = json!({
@@ -100,20 +106,20 @@ impl Deposit {
     }
 }
 
-/// Returns the transaction's block, which a reorg may have changed.
-async fn wait_until_read(ledger: &Ledger, vault: &Vault, node: &Node, hash: B256) -> Outcome<u64> {
+/// Returns the transaction's receipt, which a reorg may have changed.
+async fn wait_until_read(
+    ledger: &Ledger,
+    vault: &Vault,
+    node: &Node,
+    hash: B256,
+) -> Outcome<Receipt> {
     let deadline = Instant::now() + FINALITY_WAIT;
     while Instant::now() < deadline {
         // The gate comes first, so that the receipt is of a block that was final by then.
         if let (Ok(gate), Ok(Some(receipt))) = (read_gate(ledger).await, node.receipt(hash))
             && vault.has_read(&gate, receipt.block_number.to())
         {
-            let failed =
-                || chain::Error::Reverted(format!("transaction {hash} failed after a reorg"));
-            return Ok(receipt
-                .succeeded()
-                .then(|| receipt.block_number.to())
-                .ok_or_else(failed)?);
+            return Ok(receipt);
         }
         sleep(FINALITY_POLL).await;
     }

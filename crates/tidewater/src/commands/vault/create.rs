@@ -115,7 +115,8 @@ impl Create {
         let (client, node) = (self.target.connect()?, self.place.node()?);
         let plan = self.plan(&client, &node).await?;
         let (sender, contracts) = self.deployer.prepare(&node, plan.chain_id)?;
-        let vault = Founding { node: &node, sender: &sender, contracts: &contracts }.vault(plan)?;
+        let vault = Founding { node: &node, sender: &sender, contracts: &contracts }.vault(plan);
+        let vault = vault.map_err(|it| Failure::from(it).after(sender.has_run()))?;
         cluster::files::write_new(file, vault.to_toml().as_bytes(), 0o644).map_err(|error| {
             print_aside(vault.to_toml());
             Failure::unknown(
@@ -183,7 +184,8 @@ impl NewFloat {
         let (sender, contracts) = self.deployer.prepare(&node, vault.chain_id)?;
         let (since, founding) =
             (self.since, Founding { node: &node, sender: &sender, contracts: &contracts });
-        let address = founding.later_float(&mut vault, since)?;
+        let address = founding.later_float(&mut vault, since);
+        let address = address.map_err(|it| Failure::from(it).after(sender.has_run()))?;
         cluster::files::write_over(&self.place.file, vault.to_toml().as_bytes())?;
         let text = format!(
             "The float is {address} from block {since} on. Now run `tidewater vault apply`."

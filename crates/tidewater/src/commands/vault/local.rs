@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use vault::{Carrier, Contracts, Founding, Guardian, Signer, Token, Vault};
 use wire::{Amount, AssetName, GateAsset, GateTerms, KEYS, Operation, QUORUM, SecretKey, Span};
 
-use super::roles::Saving;
 use super::rounds::Rounds;
+use super::saving::{Guarding, Saving};
 use super::{Gas, read_wallet};
 use crate::failure::{Failure, Outcome};
 
@@ -136,6 +136,7 @@ impl LocalVault {
         };
         let carrier = Carrier::new(vault.clone(), node.clone(), self.sender("carrier")?, 0);
         let guardian = Guardian::new(vault.clone(), node.clone(), self.sender("guardian")?);
+        let guardian = Guarding::new(guardian, &self.folder.join("guardian.checked"));
         let (carry, guard) = (rounds(None).run(carrier), rounds(None).run(guardian));
         tokio::try_join!(try_join_all((0..KEYS).map(sign)), carry, guard, self.mine()).map(drop)
     }

@@ -5,6 +5,7 @@ pub mod local;
 mod operate;
 pub mod roles;
 mod rounds;
+mod saving;
 pub mod show;
 mod standby;
 

@@ -68,12 +68,13 @@ fn send_or_print(sender: Option<&Sender>, purpose: &str, call: &Call, output: Ou
 impl Apply {
     pub fn run(self, output: Output) -> Outcome {
         let (vault, node, sender) = self.operators.open()?;
-        let (latest, sender) = (node.latest()?, sender.as_ref());
-        let changes = vault.changes(&Reserve::read(&vault, &node, &latest)?, &latest);
+        let (reserve, sender) = (Reserve::read(&vault, &node)?, sender.as_ref());
+        let mut added = vault.tokens.iter().filter(|it| !reserve.lets_payers_transfer(it.address));
+        added.try_for_each(|it| it.check_fit(&node, &reserve.at))?;
+        let changes = vault.changes(&reserve);
         if changes.is_empty() && !output.json {
             return output.show(&(), "The reserve is as the file says.");
         }
-        let mut has_sent = false;
         for Change { purpose, step } in &changes {
             let done = match step {
                 Step::Make(call) => send_or_print(sender, purpose, call, output),
@@ -85,8 +86,7 @@ impl Apply {
                     format!("Run this again from {} to {purpose}.", Stamp(ready * 1_000_000)),
                 ),
             };
-            done.map_err(|failure| failure.after(has_sent))?;
-            has_sent |= sender.is_some() && !matches!(step, Step::Wait(_));
+            done.map_err(|failure| failure.after(sender.is_some_and(Sender::has_run)))?;
         }
         Ok(())
     }
@@ -95,6 +95,11 @@ impl Apply {
 impl Stop {
     pub fn run(self, output: Output) -> Outcome {
         let (vault, node, sender) = self.operators.open()?;
-        send_or_print(sender.as_ref(), "stop the float", &vault.stop_float(&node.latest()?), output)
+        send_or_print(
+            sender.as_ref(),
+            "stop the float",
+            &vault.stop_float(node.latest()?.number),
+            output,
+        )
     }
 }

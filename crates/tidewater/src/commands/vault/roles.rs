@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use chain::Node;
 use client::At;
-use serde_json::json;
-use vault::{Checked, Round, Vault};
+use vault::{Round, Vault};
 use wire::{GateView, KEYS};
 
 use super::rounds::{Role, Rounds};
+use super::saving::{Guarding, Saving};
 use super::standby::Standby;
 use super::{Gas, Place, read_wallet};
 use crate::failure::{Failure, Outcome};
@@ -39,7 +39,7 @@ pub struct Signer {
     // not have a standby, so turn it on if yours has one (journal/the-vault.md).
     #[arg(long, value_name = "HOST:PORT")]
     standby: Option<String>,
-    /// After a disagreement that operators have put right: take the ledger's word for its past, and exit
+    /// After a disagreement that operators have put right: take the ledger's word for its past, and exit. Stop the signer first
     #[arg(long)]
     accept: bool,
     #[command(flatten)]
@@ -76,6 +76,9 @@ pub struct Guardian {
     /// The seat of your own replica of the vault's ledger [default: believe its leader]
     #[arg(long, value_name = "SEAT", value_parser = seat())]
     replica: Option<u8>,
+    /// Where to save how far it has checked the chain, with .logs added [default: the key file, with .checked]
+    #[arg(long, value_name = "FILE")]
+    checked: Option<PathBuf>,
     /// The most to pay for a unit of gas. A cancellation is small, and must not wait
     #[arg(long, value_name = "GWEI", default_value_t = 5_000)]
     gas_price_max: u32,
@@ -116,48 +119,6 @@ impl Common {
     }
 }
 
-/// A signer that saves its progress.
-pub struct Saving {
-    signer: vault::Signer,
-    file: PathBuf,
-    standby: Option<Standby>,
-}
-
-impl Saving {
-    pub fn new(mut signer: vault::Signer, vault: &Vault, file: PathBuf) -> Outcome<Self> {
-        if file.exists() {
-            let text = cluster::files::read_config(&file)?;
-            let saved: Checked =
-                serde_json::from_str(&text).map_err(cluster::files::bad_config(&file))?;
-            signer.checked = Some(saved).filter(|it| it.reserve == vault.reserve);
-        }
-        Ok(Self { signer, file, standby: None })
-    }
-
-    fn save(&self) -> Outcome {
-        let (text, path) = (json!(self.signer.checked).to_string(), self.file.display());
-        cluster::files::write_over(&self.file, text.as_bytes())
-            .map_err(|error| Failure::new("io", format!("{path} cannot be saved: {error}")))
-    }
-}
-
-impl Role for Saving {
-    const NAME: &str = "signer";
-
-    fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
-        let before = self.signer.checked;
-        let Some(gate) = gate else { return Round::default() };
-        let mut round = self.signer.round(&gate.value, gate.at.stamp);
-        self.standby.iter_mut().for_each(|it| it.hold_back(gate, &mut round));
-        if self.signer.checked != before
-            && let Err(failure) = self.save()
-        {
-            tracing::warn!("a restart will be slow, since {}", failure.message);
-        }
-        round
-    }
-}
-
 impl Role for vault::Carrier {
     const NAME: &str = "carrier";
 
@@ -170,29 +131,20 @@ impl Role for vault::Carrier {
     }
 }
 
-impl Role for vault::Guardian {
-    const NAME: &str = "guardian";
-
-    fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
-        Round { actions: vec![], problems: self.round(gate.map(|it| &*it.value)) }
-    }
-}
-
 impl Signer {
     pub async fn run(self, output: Output) -> Outcome {
         let (key, wallet) = (cluster::keys::read(&self.key)?, read_wallet(&self.wallet)?);
         let (vault, node, mut rounds) = self.common.open(Some(self.replica))?;
         let file = self.checked.unwrap_or_else(|| self.key.with_extension("checked"));
         let signer = vault::Signer::new(vault.clone(), node, key.public(), wallet);
-        let mut signer = Saving::new(signer, &vault, file)?;
-        signer.standby = self.standby.as_deref().map(Standby::new);
         if self.accept {
             let gate = rounds.read_gate().await?.value;
-            signer.signer.accept(&gate)?;
-            signer.save()?;
+            let checked = Saving::accept(signer, &vault, file, &gate)?;
             let text = format!("It takes the ledger's word up to cursor {}.", gate.progress.cursor);
-            return output.show(&signer.signer.checked, text);
+            return output.show(&checked, text);
         }
+        let mut signer = Saving::new(signer, &vault, file)?;
+        signer.standby = self.standby.as_deref().map(Standby::new);
         self.common.serve(rounds.signed_by(key), signer).await
     }
 }
@@ -211,12 +163,16 @@ impl Guardian {
         let (vault, node, rounds) = self.common.open(self.replica)?;
         let gas = Gas { gas_price_max: self.gas_price_max };
         let sender = gas.sender(read_wallet(&self.wallet)?, &node, vault.chain_id);
-        if !vault.guardians.contains(&sender.address()) {
+        let own = sender.address();
+        // One that is being replaced must go on until the chain drops it, and silence is no reason to stop.
+        let is_in_force = || vault.is_guardian(&node, own, &node.latest()?);
+        if !vault.guardians.contains(&own) && matches!(is_in_force(), Ok(false)) {
             let why =
-                format!("{} is not one of the guardians in the vault's file", sender.address());
+                format!("{own} is not a guardian, either in the vault's file or on the chain");
             return Err(Failure::bad_input("bad_config", why));
         }
-        let rounds = rounds.paid_by(sender.address());
-        self.common.serve(rounds, vault::Guardian::new(vault, node, sender)).await
+        let file = self.checked.unwrap_or_else(|| self.wallet.with_extension("checked"));
+        let guardian = Guarding::new(vault::Guardian::new(vault, node, sender), &file);
+        self.common.serve(rounds.paid_by(own), guardian).await
     }
 }

@@ -71,13 +71,12 @@ impl Show {
     pub async fn run(self, output: Output) -> Outcome {
         let client = self.target.connect()?;
         let (vault, node) = self.place.open(Some(client.deployment()))?;
-        let (latest, names) = (node.latest()?, client.names());
-        let reserve = Reserve::read(&vault, &node, &latest)?;
-        let inspected = vault.inspect(&node, &reserve, &latest).map_err(Failure::from);
+        let (reserve, names) = (Reserve::read(&vault, &node)?, client.names());
+        let inspected = vault.inspect(&node, &reserve).map_err(Failure::from);
         let backing = read_backing(&client, &vault, &node).await;
 
         let row = |it: &Request| {
-            let purpose = match it.refill(&vault, vault.float_at(latest.number)) {
+            let purpose = match it.refill(&vault, vault.float_at(reserve.at.number)) {
                 Some((token, amount)) => {
                     format!("refill {amount} {}", asset_name(&names, token.asset))
                 }
@@ -88,10 +87,15 @@ impl Show {
             [time(it.ready).to_string(), purpose]
         };
         let requests = Vec::from_iter(reserve.requests());
+        let coming = Vec::from_iter(vault.changes(&reserve).into_iter().map(|it| it.purpose));
         let parts = [
-            inspected
-                .is_ok()
-                .then(|| "The contracts are the published ones, with the file's rules.".into()),
+            inspected.is_ok().then(|| match &coming[..] {
+                [] => "The contracts are the published ones, with the file's rules.".into(),
+                _ => format!(
+                    "The contracts are the published ones. Their operators have yet to {}.",
+                    coming.join(", and to ")
+                ),
+            }),
             backing.as_ref().ok().map(|it| describe(&names, it)),
             (!requests.is_empty())
                 .then(|| table(["READY", "REQUEST"], reserve.requests().map(row))),
