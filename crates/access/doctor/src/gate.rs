@@ -36,7 +36,9 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
             ),
         )
     });
-    let silent = Vec::from_iter(gate.silent_signers().iter().map(Key::to_string));
+    let now =
+        ledger.replicas.iter().flatten().map(|it| it.executed.stamp).max().unwrap_or_default();
+    let silent = Vec::from_iter(gate.silent_signers(now).iter().map(Key::to_string));
     let silent = listed(&silent).map(|keys| {
         Finding::warning(
             "signer_silent",

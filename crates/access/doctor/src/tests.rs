@@ -500,5 +500,16 @@ fn a_gates_signer_is_silent_once_another_was_heard_long_after_it() {
         let finding = facts.diagnose().pop();
         assert_eq!(finding.as_ref().map(|it| it.code), expected);
         assert!(finding.is_none_or(|it| it.problem.ends_with(&heard[0].signer.to_string())));
+
+        // Once the gate has begun to read, all can be silent together.
+        let gate = facts.ledgers[1].gate.as_mut().unwrap();
+        (gate.progress.cursor, gate.heard[1].heard_at) = (1, Stamp(0));
+        facts.ledgers[1]
+            .replicas
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.executed.stamp = Stamp(gap));
+        let silent = facts.diagnose().into_iter().find(|it| it.code == "signer_silent");
+        assert_eq!(silent.map(|it| it.code), expected);
     }
 }

@@ -5,7 +5,7 @@ use crate::*;
 
 /// A signer with nothing to report sends an empty report this often.
 pub const GATE_HEARTBEAT: Span = Span::seconds(60);
-/// A signer is silent once another has been heard this much later, which allows for a restart.
+/// A signer is silent once it has not been heard for this long, which allows for a restart.
 pub const GATE_SILENCE: Span = Span::seconds(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +17,13 @@ pub struct GateSigner {
 }
 
 impl GateView {
-    pub fn silent_signers(&self) -> Vec<Key> {
-        let latest = self.heard.iter().map(|it| it.heard_at).max().unwrap_or_default();
+    /// `now` is by the ledger's clock.
+    pub fn silent_signers(&self, now: Stamp) -> Vec<Key> {
+        // A lone signer need not send empty reports, and a vault's send none before it opens.
+        let latest = match self.heard.len() > 1 && self.progress.cursor > 0 {
+            true => now,
+            false => self.heard.iter().map(|it| it.heard_at).max().unwrap_or_default(),
+        };
         let silent = self.heard.iter().filter(|it| latest.since(it.heard_at) > GATE_SILENCE);
         silent.map(|it| it.signer).collect()
     }

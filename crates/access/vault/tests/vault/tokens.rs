@@ -108,7 +108,10 @@ fn with_two_signers_down_deposits_go_on_and_withdrawals_wait(chain: Chain) {
     assert_eq!((world.free("ann"), world.gate().slots[0].endorsements.len()), (usd(1_040), 3));
     world.home.wait(Span(GATE_SILENCE.0 + 1));
     world.report();
-    assert_eq!(world.gate().silent_signers(), [0, 3].map(|it| signer_key(it).public()));
+    assert_eq!(
+        world.gate().silent_signers(world.home.now.stamp),
+        [0, 3].map(|it| signer_key(it).public())
+    );
 
     world.signers[1] = None;
     world.deposit("ann", 2);
@@ -117,7 +120,7 @@ fn with_two_signers_down_deposits_go_on_and_withdrawals_wait(chain: Chain) {
     world.start_all();
     world.settle();
     assert_eq!((world.free("ann"), world.holds(address("bob"))), (usd(1_042), usd(WEALTH - 990)));
-    assert_eq!(world.gate().silent_signers(), []);
+    assert_eq!(world.gate().silent_signers(world.home.now.stamp), []);
     world.assert_exact();
 }
 

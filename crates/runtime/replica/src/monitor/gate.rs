@@ -2,7 +2,7 @@
 
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use wire::{Amount, GateBooks, GateView, Query, Supply, View};
+use wire::{Amount, GateBooks, GateView, Query, Stamp, Supply, View};
 
 use super::gauges::Labelled;
 use crate::execute::LiveState;
@@ -16,19 +16,19 @@ const GAUGES: [(&str, &str, Read); 3] = [
     ("gate_parked", "The deposited units that operators have yet to assign", |it| it.parked),
 ];
 
-pub fn ask(state: &mut dyn LiveState) -> Option<Box<GateView>> {
+pub fn ask(state: &mut dyn LiveState) -> Option<(Box<GateView>, Stamp)> {
     match state.read(&Query::Gate).finish(state) {
-        Ok(View::Gate(gate)) => gate,
+        Ok(View::Gate(gate)) => gate.zip(Some(state.block().stamp)),
         _ => None,
     }
 }
 
 /// An asset outside the gate reads zero.
-pub fn read(registry: &mut Registry, assets: &[Supply], gate: &Option<Box<GateView>>) {
-    let help = "How many of the gate's signers have gone silent while others report";
+pub fn read(registry: &mut Registry, assets: &[Supply], gate: &Option<(Box<GateView>, Stamp)>) {
+    let help = "How many of the gate's signers have gone silent";
     let silent: Gauge = metric(registry, "gate_signers_silent", help);
-    silent.set(gate.as_ref().map_or(0, |it| it.silent_signers().len() as i64));
-    let books = gate.as_ref().map_or(&[][..], |it| &it.books);
+    silent.set(gate.as_ref().map_or(0, |(it, now)| it.silent_signers(*now).len() as i64));
+    let books = gate.as_ref().map_or(&[][..], |it| &it.0.books);
     for (name, help, read) in GAUGES {
         let family: Labelled = metric(registry, name, help);
         for Supply { asset, .. } in assets {
