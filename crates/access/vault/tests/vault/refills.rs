@@ -112,3 +112,22 @@ fn a_replica_that_is_cut_off_gets_no_refill_cancelled(chain: Chain) {
     }
     assert_eq!(reserve(&world).requests().count(), 1);
 }
+
+/// An open bug: `journal/in-force-and-wanted.md`.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn small_withdrawals_keep_no_large_one_waiting() {
+    let mut world = World::funded(Chain::simulated());
+    world.set_balance(world.vault.reserve, usd(1_400));
+    world.set_balance(world.vault.float, usd(600));
+    world.settle();
+    world.withdraw("ann", 900);
+    world.settle();
+    for _ in 0..3 {
+        let float = world.holds(world.vault.float).0 / 1_000_000;
+        world.deposit("bob", float);
+        world.withdraw("bob", float);
+        world.refill();
+    }
+    assert_eq!(world.holds(address("ann")), usd(WEALTH - 100), "it still waits");
+}

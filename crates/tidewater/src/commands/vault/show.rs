@@ -54,11 +54,14 @@ pub fn describe(names: &Names, backing: &Backing) -> String {
     )
 }
 
+pub fn short_by(amount: Amount, asset: &str) -> Failure {
+    let why = format!("the vault is {amount} {asset} short");
+    Failure { code: "reserve_short", ..Failure::promise_broken(why) }
+}
+
 pub fn require_held(names: &Names, backing: &Backing) -> Outcome {
-    Failure::require_none(backing.assets.iter().filter(|it| it.short > Amount::ZERO).map(|it| {
-        let why = format!("the vault is {} {} short", it.short, asset_name(names, it.asset));
-        Failure { code: "reserve_short", ..Failure::promise_broken(why) }
-    }))
+    let short = backing.assets.iter().filter(|it| it.short > Amount::ZERO);
+    Failure::require_none(short.map(|it| short_by(it.short, &asset_name(names, it.asset))))
 }
 
 pub fn require_current(&Backing { block, finalized, is_current, .. }: &Backing) -> Outcome {
