@@ -700,3 +700,36 @@ def test_sub_accounts_options_and_held_units_are_shown(cluster, page):
     client.order(orders.cancel_all())
     command = [PROGRAM, "collateral", key.public]
     assert "its sub-accounts" in subprocess.check_output(command, text=True)
+
+
+def test_a_short_reserve_and_silent_signers_are_not_called_backed(cluster, page):
+    def tell(reserve, heard_ago):
+        def change(answer):
+            heard = [{"heard_at": answer["at"]["stamp"] - heard_ago * 10**6}] * 5
+            books = [{"asset": 0, "owed": "1000", "reserve": reserve}]
+            terms, progress = {"threshold": 3}, {"cursor": 1}
+            answer["value"] = {"terms": terms, "progress": progress, "books": books, "heard": heard}
+
+        page.route("**/v1/ledgers/1/gate", alter(change))
+
+    backing = panel(page, "Proof of backing")
+    tell("100", 0)
+    expect(backing).to_contain_text(re.compile("unbacked as of.*is 900 SALT short"))
+    tell("1000", 301)
+    expect(backing).to_contain_text(re.compile("(unproven|deficit) as of.*have gone silent"))
+    tell("1000", 299)
+    expect(backing).to_contain_text(re.compile(r"backing(backed|deficit) as of[^T]*UTCAsset"))
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_the_history_shows_a_withdrawals_amount_and_address(cluster, page):
+    def to_withdrawal(answer):
+        entry = {"kind": "redemption", "asset": 0, "amount": "250", "number": 7, "reference": "0xab"}
+        for item in answer["items"]:
+            item["event"] = {"type": "gate", "entry": entry}
+
+    key, _ = cluster.trader(locked=500)
+    page.route("**/history?limit=50", alter(to_withdrawal))
+    show_account(cluster, page, key)
+    expect(panel(page, "History")).to_contain_text("redemption250 SALT, number 7, 0xab")
+    page.unroute_all(behavior="ignoreErrors")

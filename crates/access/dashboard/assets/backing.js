@@ -1,7 +1,7 @@
 // The panel on backing: the last short statement that the gateway has verified.
 
 import { get } from "./api.js";
-import { badge, dollars, element, note, stack, table, time, total, warning, words } from "./parts.js";
+import { amount, badge, decimal, dollars, element, millionths, note, stack, table, time, total, warning, words } from "./parts.js";
 
 const TONES = { backed: "good", deficit: "warn", unproven: "warn", unbacked: "bad" };
 const DOUBTS = {
@@ -19,10 +19,36 @@ const STATEMENT_WAIT_MS = 15_000;
 
 let [latest, failure, asking] = [null, null, null];
 
+/** As `GATE_SILENCE` in the rules. */
+const SILENCE_MICROS = 300e6;
+
+/** What a ledger's gate has been told of its reserves, if that bears on the verdict. */
+async function troubleAtGate({ ledger, name }, assets) {
+  const { at, value: gate } = await get(`ledgers/${ledger}/gate`);
+  if (!gate) return [];
+  const short = gate.books.flatMap(({ asset, owed, reserve }) => {
+    const [missing, units] = [millionths(owed) - millionths(reserve), assets.find((it) => it.asset === asset)?.name];
+    return missing > 0n ? { verdict: "unbacked", text: `The reserve of ${name} is ${amount(decimal(missing))} ${units} short` } : [];
+  });
+  const heard = gate.heard.filter((it) => at.stamp - it.heard_at <= SILENCE_MICROS).length;
+  const isSilent = gate.heard.length > 1 && gate.progress.cursor > 0 && heard < gate.terms.threshold;
+  return isSilent ? [...short, { verdict: "unproven", text: `The signers of the gate of ${name} have gone silent` }] : short;
+}
+
+/** Liens back nothing unless their units are backed in turn. */
+async function withGates(report) {
+  const unread = (it) => [{ verdict: "unproven", text: `${it.name} does not say whether its reserves suffice` }];
+  const compared = report.ledgers.filter((it) => it.ledger > 0 && !it.doubt && !it.retired);
+  const found = (await Promise.all(compared.map((it) => troubleAtGate(it, report.assets).catch(() => unread(it))))).flat();
+  const verdict = found.some((it) => it.verdict === "unbacked") ? "unbacked"
+    : found.length && report.verdict === "backed" ? "unproven" : report.verdict;
+  return { ...report, verdict, problems: [...report.problems, ...found.map((it) => it.text)] };
+}
+
 /** A statement takes a few seconds, so the panel shows the last one while the next is made. */
 function refresh() {
   const settle = (report, error) => ([latest, failure, asking] = [report ?? latest, error, null]);
-  return (asking ??= get("backing", STATEMENT_WAIT_MS).then(settle, (error) => settle(null, error)));
+  return (asking ??= get("backing", STATEMENT_WAIT_MS).then(withGates).then(settle, (error) => settle(null, error)));
 }
 
 export async function backing(view) {

@@ -76,6 +76,10 @@ export function describe(event, name, expiry, refund) {
       const { type, from, to } = event.kind;
       return { kind: words(type), detail: units(event) + (from ? ` from ${from}` : to ? ` to ${to}` : "") };
     }
+    case "gate": {
+      const { kind, number, reference } = event.entry;
+      return { kind: words(kind), detail: [units(event.entry), number && `number ${number}`, reference].filter(Boolean).join(", ") };
+    }
     case "payout_resent":
       return { kind: "payout sent again", detail: `${units(event)}, number ${event.payout}` };
     case "lien": {

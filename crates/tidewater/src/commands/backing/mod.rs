@@ -17,7 +17,7 @@ use serde_json::json;
 use wire::stream::Selection;
 use wire::{Deployment, Key, Span, Stamp};
 
-use self::vaults::Vaults;
+use self::vaults::{Vaults, ask_gates};
 use super::vault::show::{describe, require_current, require_held};
 use crate::api_address::ApiAddress;
 use crate::failure::{Failure, Outcome};
@@ -109,7 +109,8 @@ impl Backing {
                 let deployment = self.target.deployment.read()?;
                 let vaults = self.vaults.compare(&statement, &deployment);
                 let current = vaults.iter().flatten().try_for_each(require_current);
-                conclude(&report, vaults, &deployment, output).and(current)
+                let gates = ask_gates(&self.target.connect()?, &statement, &report).await;
+                conclude(&report, vaults, gates.and(current), &deployment, output)
             }
             Some(Action::Export(export)) => export.run(output).await,
             Some(Action::Verify(verify)) => verify.run(output),
@@ -162,7 +163,7 @@ impl Export {
         cluster::files::write_new(&self.file, &bytes, 0o644)
             .map_err(|it| unusable(&self.file, it))?;
         print_aside(format_args!("Saved {} bytes in {}.", bytes.len(), self.file.display()));
-        conclude(&report, Ok(vec![]), &self.target.deployment.read()?, output)
+        conclude(&report, Ok(vec![]), Ok(()), &self.target.deployment.read()?, output)
     }
 
     fn fetch(&self, day: Date) -> Outcome<(Vec<u8>, Report)> {
@@ -193,7 +194,7 @@ impl Verify {
                 |why| Failure::new("too_old", format!("the statement is genuine, but {why}"));
             certified::require_recent(report.as_of, now(), limit).map_err(too_old)?;
         }
-        conclude(&report, self.vaults.compare(&statement, &deployment), &deployment, output)
+        conclude(&report, self.vaults.compare(&statement, &deployment), Ok(()), &deployment, output)
     }
 }
 
@@ -233,21 +234,35 @@ fn not_genuine(why: Fault) -> Failure {
 fn conclude(
     report: &Report,
     vaults: Outcome<Vec<vault::Backing>>,
+    gates: Outcome,
     deployment: &Deployment,
     output: Output,
 ) -> Outcome {
     let age = Span::millis(now().since(report.as_of).0 / 1_000);
     let mut data = json!(report);
     data["age_ms"] = json!(age.0 / 1_000);
-    let (mut text, names) = (show::report(report, age), deployment.names());
+    let names = deployment.names();
+    let held = vaults.iter().flatten().try_for_each(|it| require_held(&names, it));
+    let reserves = held.and(gates);
+    let is_short = reserves.as_ref().is_err_and(|it| it.code == "reserve_short");
+    // Liens back nothing unless their units are backed in turn.
+    let mut headline = show::headline(report);
+    if is_short && report.verdict != Verdict::Unbacked {
+        headline = "NOT BACKED: a reserve holds less than its ledger owes.";
+        data["verdict"] = json!(Verdict::Unbacked);
+    } else if report.verdict == Verdict::Backed && (reserves.is_err() || vaults.is_err()) {
+        headline = "Unproven: the liens are there, but a reserve could not be compared.";
+        data["verdict"] = json!(Verdict::Unproven);
+    }
+    let mut text = show::report(report, headline, age);
     if let Ok(vaults @ [_, ..]) = vaults.as_deref() {
         data["vaults"] = json!(vaults);
         vaults.iter().for_each(|it| text += &format!("\n\n{}", describe(&names, it)));
     }
     output.show(&data, text)?;
-    vaults.iter().flatten().try_for_each(|it| require_held(&names, it))?;
     match report.verdict {
-        Verdict::Backed => vaults.map(drop),
+        _ if is_short => reserves,
+        Verdict::Backed => vaults.and(reserves),
         Verdict::Deficit => {
             Err(Failure::new("deficit", "winners are owed more than can be collected"))
         }

@@ -5,8 +5,8 @@ use wire::Span;
 
 use crate::output::{table, word};
 
-pub fn report(report: &Report, age: Span) -> String {
-    let headline = match (report.verdict, report.form) {
+pub fn headline(report: &Report) -> &'static str {
+    match (report.verdict, report.form) {
         (Verdict::Backed, Form::Short) => {
             "Backed: the ledgers hold all that the venue counts on, in total."
         }
@@ -23,7 +23,10 @@ pub fn report(report: &Report, age: Span) -> String {
             "Unproven: nothing is shown to be wrong, but a ledger could not be compared."
         }
         (Verdict::Unbacked, _) => "NOT BACKED: the venue counts on collateral that is not there.",
-    };
+    }
+}
+
+pub fn report(report: &Report, headline: &str, age: Span) -> String {
     let (form, time) = (word(&report.form), report.as_of);
     let mut summary = vec![
         headline.to_owned(),

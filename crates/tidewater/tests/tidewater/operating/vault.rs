@@ -181,6 +181,9 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
     becomes([688, 60].map(Amount::whole), async || [free(&loser).await, free(&winner).await]).await;
     let payee = Address::repeat_byte(7);
     winner.redeem(SALT, Amount::whole(58), &payee.to_string(), Amount::whole(2)).await.unwrap();
+    let accept = format!("{} --accept", sign.trim_end());
+    let refused = servers.start(&accept, "0", 0).wait().await.unwrap();
+    assert_eq!(refused.code(), Some(2), "the running signer would undo it");
     let leader = rig.leader_first(SALTMARSH).await[0];
     rig.cluster.kill(leader);
     (signers[1], signers[3]) = (start(1), start(3));
@@ -243,6 +246,9 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
     .await;
     let status = async || shell.run(&with_node("backing --vault vault.toml")).await.status.code();
     becomes(Some(3), status).await;
+    // The signers have reported it, so no node is needed.
+    let shown = shell.run("backing").await;
+    assert!(shown.stdout.starts_with(b"NOT BACKED") && shown.status.code() == Some(3), "{shown:?}");
     rig.finish().await;
 }
 
@@ -267,4 +273,22 @@ async fn a_local_cluster_keeps_its_vault_and_its_chain_over_a_crash() {
     let token = ::vault::Vault::from_toml(&file).unwrap().tokens[0].address;
     becomes(U256::from(70), || balance(&node, token, payee)).await;
     assert_eq!(up.end(Signal::TERM).await, Some(0));
+}
+
+#[tokio::test]
+async fn a_float_that_is_left_half_made_exits_with_4() {
+    let (listener, shell) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Shell::new());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(Simulated::new().serve(listener));
+    let file = include_str!("../../../../checks/fuzzing/src/vault.toml");
+    let file = ::vault::Vault::from_toml(file).unwrap();
+    let file =
+        ::vault::Vault { chain_id: Simulated::CHAIN_ID, start: 0, later_floats: vec![], ..file };
+    fs::write(shell.path().join("vault.toml"), file.to_toml()).unwrap();
+    new_wallet(&shell, &connect(&url), "founder").await;
+    // Its own transactions take the chain past that block.
+    let done =
+        shell.run(&format!("vault new-float --since 2 --wallet founder.key --node {url}")).await;
+    assert_eq!(done.status.code(), Some(4), "{done:?}");
 }
