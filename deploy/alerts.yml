@@ -125,7 +125,7 @@ groups:
           summary: "{{ $value }} signers of the gate of {{ $labels.ledger }} have gone silent"
           action: "`tidewater doctor` names them. With two of five silent, a vault pays no withdrawals."
       - alert: TidewaterVaultInDanger
-        expr: tidewater_vault_problem{code=~"disagreement|unknown_request|vault_unsound|reserve_short"} == 1
+        expr: tidewater_vault_problem{code=~"disagreement|unknown_request|vault_unsound|cannot_cancel|reserve_short"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:
