@@ -53,7 +53,6 @@ alloy is taken without its providers, signers and KZG, and the project's `ureq` 
 - A thief can make requests faster than a guardian cancels them, or with more data than a cancellation may carry. Only the operators' `stop` ends that, and a guardian's alert gives them a day.
 - Balances are the node's word. `eth_getProof` could prove them, given each token's storage layout.
 - A payee's code could run the float's next transaction inside its own. That is tested on made-up logs only, since the test token has no such hook.
-- A payment that was issued just before its reserve fell short gets no signatures, and holds up the other assets' payments until that is covered.
-- A restart of a guardian or a signer, and each `deposit`, read the reserve's logs from the vault's start, in calls of 10,000 blocks.
+- [Following the chain](following-the-chain.md) and [what is in force](in-force-and-wanted.md) later changed how it reads and inspects.
 - A signer's chain key is a file. A trustee pays by hand, from the last full statement.
 - The simulator of whole deployments has the gate with a model of the outside, and not this code.
