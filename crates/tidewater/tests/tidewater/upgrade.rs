@@ -295,6 +295,11 @@ async fn a_folder_killed_under_version_5_keeps_its_history_receipts_and_saved_au
     assert_killed_folder_keeps_its_past("killed-a54a5ae5", Version::V5, 1, 616).await;
 }
 
+#[tokio::test]
+async fn a_folder_killed_under_version_6_keeps_its_history_receipts_and_saved_audit() {
+    assert_killed_folder_keeps_its_past("killed-0d1081fe", Version::V6, 1, 662).await;
+}
+
 async fn assert_killed_folder_keeps_its_past(
     fixture: &str,
     version: Version,
