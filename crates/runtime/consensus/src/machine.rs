@@ -161,7 +161,8 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// Asked for once: something to call with each block as it enters this replica's log, so that
     /// checking it overlaps its commit. Such a block may never commit, and `apply` may bring
-    /// blocks that were not previewed. A position always names the same block.
+    /// blocks that were not previewed. A position always names the same block. At a start it is
+    /// called with the last block that the log already has.
     fn preview(&self) -> Preview {
         Box::new(|_, _| ())
     }

@@ -259,6 +259,7 @@ impl Supervisor {
             preview: self.preview.clone(),
             sync_time: node.sync_time.clone(),
         };
+        log.preview_last_block().await?;
         let settings = raft::settings(&node.config.tuning);
         let network = Network { node: node.clone(), store: store.clone() };
         let raft = Raft::new(node.config.seat.into(), settings, network, log, state);

@@ -30,6 +30,22 @@ impl Log {
         let entries = self.store.read(range, bytes_max).await?.into_iter();
         entries.map(|it| Record::from(it).try_into()).collect()
     }
+
+    /// Previews the last block that the log has after its snapshot. Elections may have added entries behind it.
+    pub async fn preview_last_block(&self) -> io::Result<()> {
+        let after = |id: Option<store::LogId>| id.map_or(0, |it| it.index + 1);
+        let saved = self.store.snapshot().map(|it| it.last());
+        for index in (after(saved).max(after(self.store.purged()))..after(self.store.last())).rev()
+        {
+            if let Some(Entry { log_id, payload: EntryPayload::Normal(block) }) =
+                self.read(index..index + 1, u64::MAX).await?.pop()
+            {
+                (self.preview)(log_id.into(), &block.bytes());
+                break;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl RaftLogReader<Types> for Log {

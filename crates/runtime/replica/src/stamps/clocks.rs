@@ -1,13 +1,13 @@
 //! Whether a leader's stamp is right, by this replica's clock and, if that disagrees, by its peers'.
 //!
-//! A stamp is wrong only if three of the four other replicas find it wrong. None of those has stored a
-//! stamp that it finds too far ahead, so they can elect a leader without it, and the ledger goes on.
+//! A stamp is wrong only if three of the four other replicas find it wrong. None of those objects to a
+//! stamp that it has stored, so they can elect a leader without it, and the ledger goes on.
 //! Whatever fewer object to is taken, and the objectors set their clocks by their peers'. No clock is ever
 //! set past a peer's in that way, so a leader cannot push them ahead in turns.
 //!
 //! There is no I/O here. Times are boot-time microseconds.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use consensus::Seat;
 use wire::{KEYS, Protocol, QUORUM, Span, Stamp};
 
@@ -29,18 +29,36 @@ pub fn tolerance(protocol: &Protocol) -> Span {
 }
 
 /// What one replica takes the ledger's clock to read.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Opinion {
     clock: Stamp,
     /// Until it has agreed with a leader: what one would start from after an outage that nobody measured.
     guess: Option<Stamp>,
+    /// The last stamp in its log, if that is too far ahead of its clock. It may be false and never
+    /// commit, so the clock does not follow it.
+    stored: Option<Stamp>,
 }
 
-/// This machine's two clocks, read together.
+impl Opinion {
+    /// The previous release cannot read one with `stored`, and so takes its sender to object to nothing.
+    pub fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = wire::encode(&(self.clock, self.guess));
+        self.stored.iter().for_each(|it| wire::append(it, &mut bytes));
+        bytes
+    }
+
+    pub fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
+        let (clock, guess) = BorshDeserialize::deserialize(&mut bytes).ok()?;
+        Some(Self { clock, guess, stored: wire::decode(bytes).ok() })
+    }
+}
+
+/// This machine's two clocks, read together, and the last stamp in its log.
 #[derive(Clone, Copy)]
 pub struct Now {
     pub boot: u64,
     pub wall: Stamp,
+    pub stored: Stamp,
 }
 
 /// The stamp and the clock offset of the last block that was executed here.
@@ -141,7 +159,9 @@ impl Clocks {
             self.set(Stamp(executed.0 - slack), now);
         }
         let guess = (!self.has_agreed).then(|| now.wall.after(offset).max(executed));
-        Opinion { clock: self.clock(now), guess }
+        let clock = self.clock(now);
+        let stored = Some(now.stored).filter(|it| it.since(clock) > self.tolerance);
+        Opinion { clock, guess, stored }
     }
 
     /// Notes what `seat` answered, if it did, to a question from `asked_at`.
@@ -169,12 +189,13 @@ impl Clocks {
     fn votes(&self, leader: Seat, own: Opinion, since: u64, now: u64) -> Vec<Vote> {
         let vote = |seat| match self.news_of(seat, now) {
             _ if seat == self.seat => Vote::Cast(own),
-            Some((News::Heard { opinion: Opinion { clock, guess }, asked_at }, age))
+            Some((News::Heard { opinion: Opinion { clock, guess, stored }, asked_at }, age))
                 if asked_at >= since =>
             {
                 Vote::Cast(Opinion {
                     clock: clock.after(age),
                     guess: guess.map(|it| it.after(age)),
+                    stored,
                 })
             }
             Some((News::Unanswered { since }, age)) if now - age.0 >= since + PATIENCE.0 => {
@@ -188,7 +209,7 @@ impl Clocks {
     /// Whether `stamp` is not too far ahead to be stored.
     pub fn judge_lead(&mut self, leader: Seat, stamp: Stamp, last: Executed, now: Now) -> Verdict {
         let own = self.opinion(last, now);
-        if stamp.since(own.clock) <= self.tolerance {
+        if stamp.since(own.clock) <= self.tolerance || stamp <= now.stored {
             return Verdict::Right;
         }
         let since = *self.doubted_at.get_or_insert(now.boot);
@@ -197,8 +218,10 @@ impl Clocks {
         let has_kept_time = |it: &&Vote| matches!(it, Vote::Cast(Opinion { guess: None, .. }));
         let may_guess = votes.iter().filter(has_kept_time).count() < 2;
         let mut clocks = Vec::from_iter(votes.iter().map(|vote| match *vote {
-            Vote::Cast(Opinion { clock, guess }) => {
-                clock.max(guess.filter(|_| may_guess).unwrap_or_default())
+            Vote::Cast(Opinion { clock, guess, stored }) => {
+                // The least that its clock read when it stored that stamp.
+                let then = stored.map(|it| Stamp(it.0.saturating_sub(self.tolerance.0)));
+                clock.max(guess.filter(|_| may_guess).max(then).unwrap_or_default())
             }
             Vote::Awaited => Stamp(0),
             Vote::Down => stamp,
@@ -221,8 +244,12 @@ impl Clocks {
         if !self.is_late(stamp, now) {
             return Verdict::Right;
         }
-        let votes =
-            self.votes(leader, Opinion { clock: self.clock(now), guess: None }, 0, now.boot);
+        let votes = self.votes(
+            leader,
+            Opinion { clock: self.clock(now), ..Opinion::default() },
+            0,
+            now.boot,
+        );
         let mut clocks = Vec::from_iter(votes.iter().map(|vote| match *vote {
             Vote::Cast(opinion) => opinion.clock,
             Vote::Awaited => Stamp(u64::MAX),

@@ -8,6 +8,7 @@
 mod clocks;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,10 +16,10 @@ use consensus::{Consensus, Position, Screen, Screened, Seat};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wire::{KEYS, LogEntry, Stamp, Version};
 
-use self::clocks::{Clocks, Executed, Now, PATIENCE, Verdict};
+use self::clocks::{Clocks, Executed, Now, Opinion, PATIENCE, Verdict};
 use crate::Config;
 use crate::anchor::Anchor;
 use crate::execute::Head;
@@ -31,6 +32,9 @@ pub struct Stamps {
     seat: Seat,
     clock: Arc<dyn host::Clock>,
     head: watch::Receiver<Option<Head>>,
+    /// The stamp of the last block in this replica's log.
+    stored: Arc<AtomicU64>,
+    pace: Duration,
     metrics: Arc<Metrics>,
     /// Changes whenever a verdict has needed the peers.
     disagreement: watch::Sender<()>,
@@ -54,6 +58,7 @@ impl Stamps {
         config: &Config,
         anchor: &Anchor,
         head: watch::Receiver<Option<Head>>,
+        stored: Arc<AtomicU64>,
         metrics: Arc<Metrics>,
     ) -> Self {
         let (seat, clock) = (config.replica.0, host.clock.clone());
@@ -61,11 +66,13 @@ impl Stamps {
         let clocks = Clocks::new(seat, tolerance, anchor.earliest_stamp(), clock.boot_micros());
         let (timely_from, ahead, behind, last_refused_term) = Default::default();
         let state = Mutex::new(State { clocks, timely_from, ahead, behind, last_refused_term });
-        Self { seat, clock, head, metrics, disagreement: watch::Sender::new(()), state }
+        let (pace, disagreement) = (config.deployment.protocol.pace.into(), watch::Sender::new(()));
+        Self { seat, clock, head, stored, pace, metrics, disagreement, state }
     }
 
     fn now(&self) -> Now {
-        Now { boot: self.clock.boot_micros(), wall: Stamp(self.clock.wall_micros()) }
+        let (wall, stored) = (Stamp(self.clock.wall_micros()), Stamp(self.stored.load(Relaxed)));
+        Now { boot: self.clock.boot_micros(), wall, stored }
     }
 
     /// Until then it stores no block and cannot tell whether stamps are checked, so it takes no leader's clock.
@@ -73,7 +80,7 @@ impl Stamps {
         self.head.borrow().is_some()
     }
 
-    /// There is none before version 6, when a peer may be of a release that cannot be asked.
+    /// There is none before version 6, whose stamps are not checked.
     fn executed(&self) -> Option<Executed> {
         let head = self.head.borrow();
         let head = head.as_ref().filter(|it| it.version >= Version::V6)?;
@@ -136,13 +143,18 @@ impl Stamps {
     async fn ask(&self, seat: Seat, consensus: &Consensus) {
         let mut disagreement = self.disagreement.subscribe();
         while disagreement.changed().await.is_ok() {
-            let asked_at = self.clock.boot_micros();
-            if self.state.lock().clocks.should_ask(seat, asked_at) {
-                let answer = timeout(PATIENCE.into(), consensus.ask_screen(seat)).await;
-                let opinion = answer.ok().flatten().and_then(|it| wire::decode(&it).ok());
-                self.state.lock().clocks.hear(seat, opinion, asked_at, self.clock.boot_micros());
+            // The answers must still be fresh when the next block comes, however slow the pace is.
+            let until = Instant::now() + 2 * self.pace;
+            while Instant::now() < until {
+                let asked_at = self.clock.boot_micros();
+                if self.state.lock().clocks.should_ask(seat, asked_at) {
+                    let answer = timeout(PATIENCE.into(), consensus.ask_screen(seat)).await;
+                    let opinion = answer.ok().flatten().and_then(|it| Opinion::from_bytes(&it));
+                    let now = self.clock.boot_micros();
+                    self.state.lock().clocks.hear(seat, opinion, asked_at, now);
+                }
+                sleep(ASKING_GAP).await;
             }
-            sleep(ASKING_GAP).await;
         }
     }
 
@@ -194,6 +206,6 @@ impl Screen for Stamps {
 
     fn opinion(&self) -> Option<Bytes> {
         let last = self.head.borrow().as_ref().map(|it| (it.block.stamp, it.clock_offset))?;
-        Some(wire::encode(&self.state.lock().clocks.opinion(last, self.now())).into())
+        Some(self.state.lock().clocks.opinion(last, self.now()).to_bytes().into())
     }
 }

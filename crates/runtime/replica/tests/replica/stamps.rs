@@ -166,6 +166,43 @@ async fn a_step_that_was_refused_is_not_handed_to_the_next_leader() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn replicas_that_have_lost_their_clocks_do_not_refuse_the_stamps_in_their_own_logs() {
+    let mut group = Group::home().await;
+    let [leader, first, second, late @ ..] = group.ranks().await;
+    // An older ledger saves snapshots rarely, so the last blocks are only in the logs.
+    pass(100_000).await;
+    late.iter().for_each(|it| group.seats[*it].kill());
+    for error in [HOUR, 0] {
+        group.seats.iter().for_each(|it| it.machine.set_wall_error(error));
+        pass(1_000).await;
+    }
+    group.seats.iter_mut().for_each(Seat::kill);
+    for seat in [first, second] {
+        let mut folder = group.seats[seat].machine.disk_image();
+        folder.retain(|path, _| !path.ends_with("clock"));
+        group.seats[seat].machine.restore_disk(&folder);
+    }
+    (0..KEYS).filter(|it| *it != leader).for_each(|it| group.seats[it].start());
+    pass(10_000).await;
+    assert!(makes_certificates(&group).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_whose_clocks_are_ahead_sign_at_a_slow_pace() {
+    let mut deployment = fixtures::with_observers(fixtures::deployment(1));
+    (deployment.protocol.pace, deployment.protocol.stale_after) =
+        (Span::seconds(4), Span::seconds(40));
+    let mut group = Group::start_in(&World::new(1), deployment, HOME, Default::default()).await;
+    let [leader, down, _, ahead @ ..] = group.ranks().await;
+    group.seats[down].kill();
+    ahead.iter().for_each(|it| group.seats[*it].machine.set_wall_error(HOUR));
+    pass(12_000).await;
+    let before = group.metric(leader, "certificates_total").await;
+    pass(12_000).await;
+    assert!(group.metric(leader, "certificates_total").await > before);
+}
+
 /// Draws one fault. Some leave wrong clocks, or replicas down, for later ones to meet.
 async fn strike(group: &mut Group, random: &Random) {
     let mut seats = Vec::from_iter(0..KEYS);

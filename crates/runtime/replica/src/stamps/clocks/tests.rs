@@ -10,7 +10,7 @@ fn at(seconds: u64) -> Stamp {
 }
 
 fn now(seconds: u64) -> Now {
-    Now { boot: Span::seconds(seconds).0, wall: at(seconds) }
+    Now { boot: Span::seconds(seconds).0, wall: at(seconds), stored: Stamp(0) }
 }
 
 fn follower(seat: Seat) -> Clocks {
@@ -24,7 +24,7 @@ fn verdict_on_lead(peers: [Option<u64>; 3]) -> (Verdict, Stamp) {
     let (mut clocks, last) = (follower(0), (at(0), Span(0)));
     assert_eq!(clocks.judge_lead(LEADER, at(100), last, now(0)), Unsure);
     for (seat, clock) in (1..).zip(peers) {
-        let opinion = clock.map(|it| Opinion { clock: at(it), guess: None });
+        let opinion = clock.map(|it| Opinion { clock: at(it), ..Opinion::default() });
         clocks.hear(seat, opinion, 0, PATIENCE.0);
     }
     (clocks.judge_lead(LEADER, at(100), last, now(2)), clocks.clock(now(2)))
@@ -52,7 +52,7 @@ fn a_peer_counts_as_down_only_after_its_patience() {
 fn three_objections_wait_for_no_fourth() {
     let (mut clocks, last) = (follower(0), (at(0), Span(0)));
     for (seat, verdict) in [(1, Unsure), (2, Wrong)] {
-        clocks.hear(seat, Some(Opinion { clock: at(0), guess: None }), 0, 0);
+        clocks.hear(seat, Some(Opinion { clock: at(0), ..Opinion::default() }), 0, 0);
         assert_eq!(clocks.judge_lead(LEADER, at(100), last, now(0)), verdict);
     }
 }
@@ -170,4 +170,24 @@ fn a_leader_that_has_led_for_a_day_cannot_jump_by_two_minutes() {
     let (mut all, last) = (spread_for(86_400), (at(86_400), Span(0)));
     let verdicts = [0, 1].map(|seat| ask_all(&mut all, seat, at(86_520), last, now(86_400)));
     assert_eq!(verdicts, [Wrong; 2], "two followers stored it");
+}
+
+#[test]
+fn a_stored_stamp_gets_no_objection_and_a_later_one_does() {
+    let last = (at(0), Span(0));
+    for (stamp, verdict) in [(3_600, Right), (3_601, Wrong)] {
+        let mut clocks = follower(0);
+        for (seat, stored) in [(1, at(3_600)), (2, at(3_600)), (3, at(0))] {
+            let opinion = follower(seat).opinion(last, Now { stored, ..now(0) });
+            assert_eq!(opinion.clock, at(0));
+            clocks.hear(seat, Opinion::from_bytes(&opinion.to_bytes()), 0, 0);
+        }
+        assert_eq!(clocks.judge_lead(LEADER, at(stamp), last, now(0)), verdict);
+    }
+}
+
+#[test]
+fn the_usual_opinion_has_the_bytes_of_the_previous_release() {
+    let opinion = follower(0).opinion((at(0), Span(0)), Now { stored: at(30), ..now(0) });
+    assert_eq!(opinion.to_bytes(), wire::encode(&(at(0), None::<Stamp>)));
 }
