@@ -4,13 +4,14 @@
 //! A leader has failed when its silence outlasts a follower's [`Patience`], or at once when its
 //! connection closes. The seats after it then stand in [`Turns`], so votes rarely split. Each first
 //! asks for pre-votes, which a replica that still hears the leader refuses, so one deaf or paused
-//! replica disturbs nobody. A leader steps down when a majority stops answering, or when its
+//! replica disturbs nobody. A leader steps down when its [`MajorityWait`] ends, or when its
 //! [`Review`] finds that a follower would clearly do better.
 //!
 //! There is no I/O here. The caller reports each [`Event`], calls [`Leadership::step`] by the
 //! [deadline](Leadership::deadline), and carries out each [`Action`].
 
 mod faults;
+mod majority;
 #[cfg(test)]
 mod model;
 mod patience;
@@ -25,6 +26,7 @@ use host::{Random, Usage};
 use tokio::time::Instant;
 
 pub(crate) use faults::{Fault, Survey, successor};
+use majority::MajorityWait;
 use patience::Patience;
 pub(crate) use patience::pulse_gap;
 use pulses::Pulses;
@@ -36,6 +38,10 @@ use crate::{Progress, SEATS, Seat, Vitals};
 
 /// A term's first answers wait for votes to be synced, on disks that may be slower than the winner's.
 const FIRST_ANSWER_SILENCES: u32 = 8;
+
+/// A promised pulse that is this many silences late is no longer waited for. The word that none would
+/// follow may have been lost with a connection.
+const PROMISE_SILENCES: u32 = 60;
 
 /// How long a winner may wait for its first answers.
 pub(crate) fn first_answer_time(silence: Duration, syncs: Duration) -> Duration {
@@ -157,6 +163,9 @@ pub(crate) struct Leadership {
     /// Present while it is starting or leading.
     term: Option<Term>,
     patience: Patience,
+    /// Who has promised another pulse, and when.
+    promised: Option<(Seat, Instant)>,
+    majority_wait: MajorityWait,
     turns: Turns,
     round_trips: RoundTrips,
     /// When each seat last answered this replica's appends.
@@ -180,6 +189,8 @@ impl Leadership {
             state: State::Candidate,
             term: None,
             patience: Patience::new(silence),
+            promised: None,
+            majority_wait: MajorityWait::new(silence),
             turns: Turns::new(seat, silence, random.clone(), now),
             round_trips: RoundTrips::new(silence, random),
             answered: [now; SEATS],
@@ -199,10 +210,12 @@ impl Leadership {
                 let expects_pulse = self.patience.expects_pulse && self.leader() == Some(from);
                 self.follow(now, from, expects_pulse);
             }
-            Event::Pulse { from, is_last } if self.leader() == Some(from) => {
-                self.follow(now, from, !is_last);
+            Event::Pulse { from, is_last } => {
+                self.promised = (!is_last).then_some((from, now));
+                if self.leader() == Some(from) {
+                    self.follow(now, from, !is_last);
+                }
             }
-            Event::Pulse { .. } => {}
             Event::HungUp(seat) => {
                 if let State::Follower { leader, heard_at, until, .. } = &mut self.state
                     && *leader == seat
@@ -225,6 +238,9 @@ impl Leadership {
             Event::Pinged { seat, took } => self.round_trips.add(seat, took),
             event => {
                 if let Event::Acknowledged { by, .. } = event {
+                    if matches!(self.state, State::Leading) {
+                        self.majority_wait.note_silence(self.answers()[1].0, now);
+                    }
                     self.answered[usize::from(by)] = now;
                 }
                 if let Some(term) = &mut self.term {
@@ -267,9 +283,14 @@ impl Leadership {
 
     /// Whether that leader seems alive, so that a pre-vote is to be refused. It gives up a little
     /// early, because the candidate's clock started from another copy of the last heartbeat.
+    ///
+    /// Appends do not make up for a pulse that was promised. A slow follower may still be reading them
+    /// long after their leader has gone, and pulses wait behind nothing.
     pub fn is_loyal(&self, now: Instant) -> bool {
-        matches!(self.state, State::Follower { heard_at: Some(at), .. }
-            if now - at < self.patience.least() - self.moment())
+        let State::Follower { leader, heard_at: Some(at), .. } = self.state else { return false };
+        let overdue = self.silence..PROMISE_SILENCES * self.silence;
+        let has_missed = |(from, at)| from == leader && overdue.contains(&(now - at));
+        now - at < self.patience.least() - self.moment() && !self.promised.is_some_and(has_missed)
     }
 
     /// Whether it has lately stepped down for a fault of its own.
@@ -353,7 +374,10 @@ impl Leadership {
             | State::Starting { until }
             | State::Transferring { until } => until,
             State::Candidate => self.turns.next(),
-            State::Leading => self.answers()[1].0 + self.silence + self.silence / 4,
+            State::Leading => {
+                let [(any, _), (majority, _), ..] = self.answers();
+                self.majority_wait.end(any, majority)
+            }
         }
     }
 
@@ -383,6 +407,7 @@ impl Leadership {
             State::Candidate => self.turns.restart(now, now),
             State::Starting { .. } => self.state = State::Leading,
             State::Leading => {
+                self.majority_wait.lengthen(now);
                 return self.step_down(now, seen, Fault::NoMajority, self.last_to_answer());
             }
             State::Transferring { .. } => self.state = State::Candidate,

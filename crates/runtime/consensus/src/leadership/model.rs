@@ -25,6 +25,10 @@ fn ms(count: u64) -> Duration {
 enum Ailment {
     /// It runs for this much of every 100 ms.
     Quota(u64),
+    /// It stands still for this long at a time, with a moment's work in between.
+    Starved(u64),
+    /// Appends wait this long before it reads them.
+    Backlog(u64),
     /// All that it sends takes this much longer.
     Latency(u64),
     /// It can send each peer only half of the load.
@@ -55,6 +59,8 @@ struct Replica {
     ailment: Option<Ailment>,
     term: u64,
     won: Option<u64>,
+    /// The last term whose first entry it has committed as the leader.
+    begun: Option<u64>,
     usage: Usage,
     execution_micros: u64,
     /// The pre-votes and the votes that it has been granted since it last asked.
@@ -89,7 +95,8 @@ impl Group {
             let mut machine = Leadership::new(seat as Seat, ms(SILENCE), random.clone(), origin);
             machine.hear(origin, ms(0), Event::Started { began: origin });
             let (ailment, term, won, usage, execution_micros, grants, inbox) = Default::default();
-            Replica { machine, ailment, term, won, usage, execution_micros, grants, inbox }
+            let begun = None;
+            Replica { machine, ailment, term, won, begun, usage, execution_micros, grants, inbox }
         });
         let ((now, load, is_cut, step_downs), delay, entry_gap) = (Default::default(), 1, 1);
         let entry_micros = [100; 2];
@@ -132,7 +139,9 @@ impl Group {
         self.replicas[seat].execution_micros +=
             times * self.entry_micros[usize::from(won.is_some())] / self.entry_gap;
         let usage = &mut self.replicas[seat].usage;
-        if matches!(ailment, Some(Ailment::Quota(part)) if self.now % 100 >= part) {
+        if matches!(ailment, Some(Ailment::Quota(part)) if self.now % 100 >= part)
+            || matches!(ailment, Some(Ailment::Starved(time)) if self.now % (time + 20) >= 20)
+        {
             // A thread that is stopped in the middle of a task seems busy.
             usage.busy_micros += 1_000;
             usage.stalled_micros += 1_000;
@@ -162,7 +171,11 @@ impl Group {
         if from != to && !self.is_cut[from][to] {
             let Replica { ailment, won, .. } = self.replicas[from];
             let latency = if let Some(Ailment::Latency(more)) = ailment { more } else { 0 };
-            let delay = self.delay + latency + won.map_or(0, |_| self.load.1);
+            let queue = match (self.replicas[to].ailment, message) {
+                (Some(Ailment::Backlog(time)), Message::Append) => time,
+                _ => 0,
+            };
+            let delay = self.delay + latency + queue + won.map_or(0, |_| self.load.1);
             let arrivals = self.replicas[to].inbox.entry(self.now + delay);
             arrivals.or_default().push((from, term, message));
         }
@@ -237,8 +250,9 @@ impl Group {
         let (last_index, usage) = (self.now / self.entry_gap, self.replicas[seat].usage);
         let progress = Progress { last_index, committed_index, ..Progress::default() };
         let (syncs, pace, vitals) = (ms(4), ms(100), Some(self.vitals(seat, seat)));
-        let machine = &mut self.replicas[seat].machine;
-        let may_propose = now - machine.answers()[1].0 < ms(SILENCE);
+        let Replica { machine, begun, .. } = &mut self.replicas[seat];
+        let may_propose = *begun == Some(term) || now - machine.answers()[1].0 < ms(SILENCE);
+        *begun = won.filter(|_| may_propose);
         let seen =
             Observation { won, may_propose, is_sound: true, syncs, pace, progress, vitals, usage };
         let actions = machine.step(now, &seen);
@@ -305,7 +319,7 @@ impl Group {
                     term: *term,
                     is_sound: true,
                     last: Some(Position { term: *term, index }),
-                    applied_term: *term,
+                    applied_term: self.replicas[leader].begun.map_or(0, |_| *term),
                     sits_out: machine.sits_out(self.at()),
                     vitals: Some(self.vitals(seat, leader)),
                     round_trip_micros: machine.round_trip_micros(),
@@ -461,5 +475,72 @@ fn after_any_cuts_and_pauses_one_replica_that_reaches_a_majority_soon_leads_for_
         group.pass(5_000);
         assert!(term.is_some() && group.replicas[hub].won == term, "seed {seed}");
         assert_eq!(group.replicas.iter().filter(|it| it.won.is_some()).count(), 1, "seed {seed}");
+    }
+}
+
+/// Cuts off the leader, some time after two of its followers have got this `ailment`.
+fn lose_the_leader_beside(ailment: Ailment, seed: u64) -> Group {
+    let mut group = Group::new(seed);
+    let lost = group.leader().unwrap();
+    for rank in [1 + seed as usize % 2, 3] {
+        group.replicas[(lost + rank) % SEATS].ailment = Some(ailment);
+    }
+    group.pass(8_000);
+    assert_eq!(group.leader(), Some(lost), "seed {seed}");
+    for seat in 0..SEATS {
+        (group.is_cut[lost][seat], group.is_cut[seat][lost]) = (true, true);
+    }
+    group
+}
+
+#[test]
+fn followers_that_still_read_a_lost_leaders_appends_hold_up_no_election() {
+    for seed in 0..20 {
+        let mut group = lose_the_leader_beside(Ailment::Backlog(6_000), seed);
+        let term = group.replicas.iter().map(|it| it.term).max().unwrap();
+        group.pass(1_500);
+        assert!(group.replicas.iter().any(|it| it.term > term), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_majority_that_needs_a_starved_replica_settles_on_a_leader() {
+    for seed in 0..40 {
+        let starved = Ailment::Starved([400, 700, 1_100, 2_000][seed as usize / 2 % 4]);
+        let mut group = lose_the_leader_beside(starved, seed);
+        group.pass(40_000);
+        let (leader, handovers) = (group.leader(), group.step_downs.len());
+        group.pass(100_000);
+        assert!(
+            leader.is_some() && group.leader() == leader,
+            "seed {seed}: {:?}",
+            group.step_downs
+        );
+        // The lost leader's, and two of each of the quick ones.
+        assert!(
+            handovers <= 5 && group.step_downs.len() == handovers,
+            "seed {seed}: {:?}",
+            group.step_downs
+        );
+    }
+}
+
+#[test]
+fn a_leader_with_only_two_starved_followers_comes_to_stay() {
+    for seed in 0..20 {
+        let mut group = Group::new(seed);
+        let leader = group.leader().unwrap();
+        let starved = Ailment::Starved([400, 700, 1_100, 2_000][seed as usize % 4]);
+        for (rank, ailment) in (1..).zip([starved, starved, Ailment::Quota(0), Ailment::Quota(0)]) {
+            group.replicas[(leader + rank) % SEATS].ailment = Some(ailment);
+        }
+        group.pass(60_000);
+        let (leader, handovers) = (group.leader(), group.step_downs.len());
+        group.pass(60_000);
+        assert!(
+            leader.is_some() && group.step_downs.len() == handovers,
+            "seed {seed}: {:?}",
+            group.step_downs
+        );
     }
 }
