@@ -21,7 +21,7 @@ from roles import show_result
 
 LEDGERS = ["tidewater", "ledger1", "ledger2", "ledger3"]
 SEATS = range(5)
-VERSION = 6
+VERSION = 7
 FOUND = Path(__file__).parent.parent / "scripts/found-rehearsal"
 
 
@@ -54,13 +54,16 @@ class Cluster:
             self.run(program, f"{replica(ledger, seat)} --found")
             self.start(f"{ledger}-{seat}", program, replica(ledger, seat))
         for ledger in LEDGERS:
-            for name in (f"{ledger}-observer-0", f"{ledger}-observer-1"):
-                folders = f"--keys keys/{name} --data data/{name}"
-                self.start(name, new, f"observer --ledger {ledger} {folders}")
+            self.start_observers(ledger, program)
         for number in range(3):
             self.start(f"relay-{number}", program, "relay")
         for ledger in LEDGERS:
             self.run(program, f"operator may-stop --ledger {ledger} --replica 0")
+
+    def start_observers(self, ledger: str, program: Path) -> None:
+        for name in (f"{ledger}-observer-0", f"{ledger}-observer-1"):
+            folders = f"--keys keys/{name} --data data/{name}"
+            self.start(name, program, f"observer --ledger {ledger} {folders}")
 
     def version(self, ledger: str, seat: int) -> int:
         text = DIRECT.open(f"http://127.0.0.1:{self.port(ledger, seat) + 2}/metrics").read()
@@ -73,6 +76,7 @@ class Cluster:
             restarts.append(f"{time.time() - began:.1f}")
             self.start(f"{ledger}-{seat}", program, replica(ledger, seat))
         self.run(program, f"operator may-stop --ledger {ledger} --replica 0")
+        self.start_observers(ledger, program)
         assert all(self.version(ledger, seat) < VERSION for seat in SEATS)
         change = f"{ledger}.json"
         first, *others = (f"--key keys/operator-{ledger}-{number}.key" for number in range(3))

@@ -31,7 +31,14 @@ upgraded, and the newer one logs the same of its peer.
 | Telling 0.3.0's clients by the secretless `Revoke` that only they send | They send it only in an overload, and take its refusal for an old gateway |
 | Asking each peer `Supported` on its client port | It tells them apart, but adds a second connection to each greeting, for what the older program already refuses |
 
-## What had to stay
+## From 0.5.0 to 0.6.0
+
+The same rule moved on by one release. A replica greets with at least 6 and accepts 5 to 7, so one of 0.4.0 hangs up. The stream's `Shed`, consensus's untimed `Health`, two retired notes and the clients' fallbacks for 0.4.0's servers went.
+The field `secrets` stays, since 0.5.0's clients send it. So does `lead/overtaken.rs`, which serves any ledger that still runs version 5, whatever its program.
+
+Version 7 is named branches in the live venue, which now stores its version. A fifth copy of the venue would have been 20,000 lines for a few dozen changed ones.
+
+## What had to stay in 0.5.0
 
 - `Refusal::for_link`. It looked like a translation for 0.2.0, but it decides the bytes of a `ReleaseRefused` message, so it is a rule of versions 4 and 5.
 - The answer to consensus's untimed `Health`, which 0.4.0 sends while it starts, and the two doubled flags in its layout.

@@ -1,6 +1,6 @@
-"""The Python client of 0.4.0 against today's program.
+"""The Python client of 0.5.0 against today's program.
 
-The fixture was made by `git archive --format=zip -9 a54a5ae5:python/src`.
+The fixture was made by `git archive --format=zip -9 0d1081fe:python/src`.
 """
 
 import os
@@ -13,14 +13,14 @@ import pytest
 from conftest import patiently, running_cluster
 from tidewater import orders
 
-RELEASED = Path(__file__).parent / "fixtures/client-0.4.0.zip"
+RELEASED = Path(__file__).parent / "fixtures/client-0.5.0.zip"
 STORY = """
 import sys, tidewater
 from conftest import eventually, patiently
 from tidewater import Client, Refused, SecretKey, Snapshot, orders
 
 url, key, deployment = sys.argv[1:]
-assert "0.4.0.zip" in tidewater.__file__
+assert "0.5.0.zip" in tidewater.__file__
 with Client(url, SecretKey.read(key), deployment=deployment, patience=120) as client:
     account, home = client.feed("account"), client.feed("account", ledger=1)
     assert all(isinstance(next(it), Snapshot) for it in (account, home))

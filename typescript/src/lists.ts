@@ -51,11 +51,7 @@ export class Lists {
       await this.reads.replicas.believed(VENUE, url),
       this.gateways.only(url),
     ];
-    // A gateway of the previous release wants a secret for each order.
-    const secrets = orders.map(() => "00".repeat(8));
-    const { lists } = await body(
-      gateway.POST("/v1/revoke", { body: { orders, secrets, replicas } }),
-    );
+    const { lists } = await body(gateway.POST("/v1/revoke", { body: { orders, replicas } }));
     const listed = new Set<Hash>();
     for (const list of lists.slice(0, ORDERS_MAX)) {
       const signer = await signerOf(revokedBytes({ deployment, orders: list.orders }), list);

@@ -4789,7 +4789,7 @@ export interface components {
             orders: components["schemas"]["CommandId"][];
             /** @description The identities that you can check, as for an outcome. */
             replicas: components["schemas"]["Key"][];
-            /** @description Ignored. Clients of 0.4.0 send one for each order. */
+            /** @description Ignored. Clients of 0.5.0 send one for each order. */
             secrets?: components["schemas"]["OrderSecret"][];
         };
         Revoked: {

@@ -64,13 +64,11 @@ class Lists:
         with suppress(Refused, *NO_ANSWER, AttributeError, LookupError, TypeError, ValueError):
             deployment, url = await self._trust.deployment_id(), self._transport.url
             known = await self._reads.replicas.believed(VENUE, url)
-            # A gateway of the previous release wants a secret for each order.
-            blanks = ["00" * 8] * len(batch.orders)
             answer = await self._transport.once(
                 url,
                 "/v1/revoke",
                 lambda _, response: read_json(response, "lists"),
-                {"orders": batch.orders, "secrets": blanks, "replicas": known},
+                {"orders": batch.orders, "replicas": known},
             )
             for signed in answer["lists"][:ORDERS_MAX]:
                 if signer_of(revoked_bytes(deployment, signed["orders"]), signed) in known:

@@ -48,7 +48,7 @@ struct OutcomeWanted {
 struct RevocationWanted {
     #[schema(max_items = 256)]
     orders: Vec<CommandId>,
-    /// Ignored. Clients of 0.4.0 send one for each order.
+    /// Ignored. Clients of 0.5.0 send one for each order.
     #[serde(default)]
     secrets: Vec<OrderSecret>,
     /// The identities that you can check, as for an outcome.

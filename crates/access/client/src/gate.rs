@@ -51,10 +51,10 @@ impl Ledger {
             .map(drop)
     }
 
-    /// Its gate, if it has one. A ledger of release 0.4.0 cannot be asked, and has none.
+    /// Its gate, if it has one.
     pub async fn gate_if_any(&self) -> Result<Option<Box<GateView>>> {
         match self.gate().await {
-            Err(error) if matches!(error.code(), "malformed" | "wrong_ledger") => Ok(None),
+            Err(error) if error.code() == "wrong_ledger" => Ok(None),
             read => Ok(read?.value),
         }
     }

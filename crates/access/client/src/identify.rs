@@ -6,7 +6,7 @@ use wire::{Key, Origin, Refusal, SecretKey, ServerGreeting};
 use crate::Connection;
 
 impl Connection {
-    /// Proves `own` to the replica with this identity. One of 0.4.0 refuses with `malformed`.
+    /// Proves `own` to the replica with this identity.
     pub async fn identify(
         &self,
         own: &SecretKey,

@@ -72,7 +72,7 @@ impl Ledger {
         mandates(): Mandates -> Mandates(Vec<Signed>);
         /// Either ledger: its active and supported versions.
         versions(): Versions -> Versions(Versions);
-        /// Either ledger: what it waits for, if a restore has closed it. Release 0.4.0 refuses it as malformed.
+        /// Either ledger: what it waits for, if a restore has closed it.
         reopening(): Reopening -> Reopening(Option<Reopening>);
         /// Either ledger: the signed checkpoints that handed its keys over, oldest first.
         handovers(peer: LedgerId): Handovers -> Handovers(Vec<Certificate>);
@@ -118,7 +118,7 @@ impl Ledger {
         room(account: Key, asset: AssetId): Room -> Room(Amount);
         /// Venue: the best `depth` prices on each side.
         book(market: MarketId, depth: u32): Book -> Book(Book);
-        /// Venue: these markets, or else all, with their best prices. Release 0.4.0 refuses it as malformed.
+        /// Venue: these markets, or else all, with their best prices.
         tickers(markets: Option<Vec<MarketId>>): Tickers -> Tickers(Vec<Ticker>);
         /// Venue: the latest trades, newest last.
         trades(market: MarketId): Trades -> Trades(Vec<Trade>);

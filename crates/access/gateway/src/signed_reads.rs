@@ -91,8 +91,6 @@ impl Upstream {
     async fn ask_signed(self: Arc<Self>, question: Question) -> Result<SignedAnswer, Refusal> {
         match self.read(question.consistency, Request::Read(question)).await? {
             Response::SignedAnswer(answer) => Ok(answer),
-            // The query was parsed here, so the replica is of the previous release.
-            Response::Refused(Refusal::Malformed { cause }) => Err(Refusal::unavailable(cause)),
             other => Err(refusal_in(other)),
         }
     }

@@ -79,7 +79,7 @@ impl BorshDeserialize for Answer {
     }
 }
 
-/// Numbers 16, 20 and 25 are retired.
+/// Numbers 16, 20, 25 and 28 are retired.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -144,10 +144,8 @@ pub enum Request {
     Revoked { orders: Vec<CommandId> } = 26,
     /// To a replica, even one that has no state. Answered by `Supported`.
     Supported,
-    /// Only the previous release sends this. It is ignored, and gets no answer.
-    Shed { signer: Key, orders: Vec<ShedOrder> },
     /// `Revoked`, to a gateway. One of these `replicas` signs, if any still serves. `secrets` is ignored.
-    RevokeOwn { orders: Vec<CommandId>, secrets: Vec<OrderSecret>, replicas: Vec<Key> },
+    RevokeOwn { orders: Vec<CommandId>, secrets: Vec<OrderSecret>, replicas: Vec<Key> } = 29,
     /// `Submit`, answered by `SignedReceipt`. A gateway may answer a resend with a plain `Receipt`.
     SubmitForSignature { signed: Signed, encoding: Encoding },
     /// Answered by `SignedAnswer`. In Borsh its body is a `View` or a `Refused`, as a whole response.
@@ -213,8 +211,7 @@ impl Request {
             VERSION if deployment == own => return Ok(ledger),
             VERSION => return Err(Refusal::WrongDeployment),
             ..VERSION => {
-                "this program is Tidewater 0.2.0 or older; upgrade it to 0.4.0 or later, as in \
-                 docs/upgrading.md"
+                "this program is Tidewater 0.2.0 or older; upgrade it, as in docs/upgrading.md"
             }
             _ => "upgrade the server",
         };

@@ -68,10 +68,6 @@ impl Choice {
         self.link(ledger).news_at = Some(Instant::now());
     }
 
-    pub fn carry_all(&mut self) {
-        self.links.values_mut().for_each(|link| _ = link.since.get_or_insert_with(Instant::now));
-    }
-
     /// Takes in the venue's report, in which a link that it has yet to add is missing.
     pub fn revise(&mut self, report: &[LinkRelays]) {
         let report = BTreeMap::from_iter(report.iter().map(|it| (it.peer, it)));

@@ -24,7 +24,7 @@ use client::{Client, Endpoint};
 use futures::stream::BoxStream;
 use host::Host;
 use tokio::time::{sleep, timeout};
-use wire::{Deployment, LedgerId, Proof, Refusal};
+use wire::{Deployment, LedgerId, Proof};
 
 use crate::choice::Choice;
 use crate::link::Link;
@@ -100,8 +100,6 @@ pub async fn run(host: Host, config: Config) -> client::Result<()> {
         }
         match report {
             Ok(Ok(report)) => choice.revise(&report),
-            // The previous release does not know the call.
-            Ok(Err(client::Error::Refused(Refusal::Malformed { .. }))) => choice.carry_all(),
             Ok(Err(error)) => tracing::warn!(code = error.code(), "{error}"),
             Err(_) => client.venue().connection().await.close(),
         }

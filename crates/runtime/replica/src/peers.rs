@@ -67,9 +67,6 @@ pub enum Note {
         block: u64,
         signature: Signature,
     },
-    /// Release 0.4.0 sends two notes with these numbers, and needs no answer to them.
-    RetiredWaiting,
-    RetiredEarly,
 }
 
 /// One replica's signature on a checkpoint.

@@ -148,9 +148,8 @@ impl Ledger {
         Box::pin(async move {
             let replicas = self.believed_identities().await?;
             let answer = if self.uses_gateway() {
-                // A gateway of the previous release wants a secret for each order.
-                let secrets = vec![OrderSecret([0; 8]); orders.len()];
-                let request = Request::RevokeOwn { orders, secrets, replicas: replicas.clone() };
+                let (secrets, replicas) = (vec![], replicas.clone());
+                let request = Request::RevokeOwn { orders, secrets, replicas };
                 self.connection().await.call(&request).await
             } else {
                 Some(self.ask(&Request::Revoked { orders }).await?)

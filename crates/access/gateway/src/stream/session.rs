@@ -301,7 +301,6 @@ impl Session {
             | Request::State
             | Request::RestoredExport
             | Request::Supported
-            | Request::Shed { .. }
             | Request::Log { .. }
             | Request::LogFromBase
             | Request::QueryAfter { .. }

@@ -47,7 +47,7 @@ impl Wiring {
             protocol,
             overtime,
             drill: true,
-            observers: if has_observers(program) { wire::OBSERVERS_MIN } else { 0 },
+            observers: wire::OBSERVERS_MIN,
             ..Plan::default()
         };
         let cluster = Cluster::found(folder, &plan, program)?;
@@ -165,12 +165,6 @@ impl Wiring {
         let replica = &ledger.replicas[usize::from(seat)];
         vec![replica.peer_address.clone(), replica.client_address.clone()]
     }
-}
-
-/// The replicas of an earlier release keep the records themselves.
-fn has_observers(program: &Path) -> bool {
-    let help = std::process::Command::new(program).args(["help", "observer"]).output();
-    help.is_ok_and(|it| it.status.success())
 }
 
 /// The replicas that are killed, paused or cut off.

@@ -23,8 +23,7 @@ pub struct Vitals {
     /// How many connections its port for clients has taken. Only a leader's own is read.
     #[borsh(skip)]
     pub accepted: u64,
-    /// The time that it has spent on executing blocks, by the clock. 0.4.0 reports more, since it
-    /// multiplies each block's time by its threads.
+    /// The time that it has spent on executing blocks, by the clock.
     #[borsh(skip)]
     pub execution_micros: Option<u64>,
 }

@@ -46,15 +46,10 @@ impl Service {
                 shortcut::piece(&self.node, &self.store, &self.offers, caller.seat, last, number)
                     .await
             }
-            (request @ (Request::Health | Request::TimedHealth), raft)
-                if raft.is_some() || self.node.signs.awaits_floor() =>
-            {
+            (Request::TimedHealth, raft) if raft.is_some() || self.node.signs.awaits_floor() => {
                 self.node.peers.tell(caller.seat, Traffic::Control, Request::Echo);
                 let health = own_health(&self.node, &self.store);
-                Some(match request {
-                    Request::Health => Response::Health(health),
-                    _ => Response::TimedHealth(health, health.timings().into()),
-                })
+                Some(Response::TimedHealth(health, health.timings().into()))
             }
             (Request::Reach, Some(_)) => {
                 let answers = ask_all(&self.node, self.node.peers.seats()).await;
@@ -73,7 +68,7 @@ impl Service {
             }
             (Request::Probe(bytes), _) => Some(Response::Piece(bytes)),
             (Request::Note(_) | Request::Cut { .. } | Request::Pulse { .. }, _)
-            | (Request::Hello(_) | Request::Echo | Request::Health | Request::TimedHealth, _)
+            | (Request::Hello(_) | Request::Echo | Request::TimedHealth, _)
             | (_, None) => None,
             (request, Some(raft)) if self.shows_given_up(raft, &request) => {
                 self.given_up.notify_one();

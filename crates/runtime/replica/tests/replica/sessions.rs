@@ -131,10 +131,9 @@ async fn a_flood_through_a_gateway_is_refused_for_good_with_no_barrier() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_logs_no_revocation_and_passes_over_the_previous_releases_notices() {
+async fn a_leader_logs_no_revocation() {
     let venue = venue(Version::V5).await;
     let leader = venue.connect(venue.leader().await).await;
-    let _unanswered = leader.call(&Request::Shed { signer: alice().public(), orders: vec![] });
     let orders = vec![Revocation::of(Stamp(0), Hash([0; 32]))];
     let revoke = Request::Submit(venue.sign(&alice(), Action::Revoke { orders }).await);
     assert_eq!(leader.call(&revoke).await, Some(Response::Refused(Refusal::no_revoking())));

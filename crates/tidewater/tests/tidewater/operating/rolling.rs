@@ -16,14 +16,13 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::time::sleep;
 
-use super::founding::Service;
-use super::observers::{Listed, assert_all_have_every_record};
+use super::observers::assert_all_have_every_record;
 use super::standby::Standby;
 use super::*;
-use crate::gateway::web::scrape;
+use crate::gateway::web::{Web, scrape};
 use crate::shell::{PROGRAM, signal};
 
-const RELEASE: &str = "a54a5ae5";
+const RELEASE: &str = "0d1081fe";
 const GATEWAY: Process = Process::Gateway(0);
 const FERROW: LedgerId = LedgerId(2);
 
@@ -31,45 +30,52 @@ const FERROW: LedgerId = LedgerId(2);
 struct Upgrade {
     rig: Rig,
     old: PathBuf,
-    has_new_gateway: Cell<bool>,
     /// How often each trader has locked, traded and released.
     rounds: [Cell<u64>; 4],
 }
 
 #[tokio::test]
-#[ignore = "needs the program of release 0.4.0, in TIDEWATER_RELEASES"]
+#[ignore = "needs the program of release 0.5.0, in TIDEWATER_RELEASES"]
 async fn ledgers_of_the_previous_release_are_upgraded_and_activated_while_they_trade() {
     let upgrade = Upgrade::found().await;
-    let _observers = upgrade.while_trading(upgrade.conduct()).await;
+    upgrade.while_trading(upgrade.conduct()).await;
     let coverage = upgrade.rig.finish().await;
     assert!(coverage.fills > 100 && coverage.seizures > 50, "{coverage:?}");
 }
 
 #[tokio::test]
-#[ignore = "needs the program of release 0.4.0, in TIDEWATER_RELEASES"]
-async fn an_upgrade_by_restart_keeps_every_record_though_the_observers_start_last() {
+#[ignore = "needs the program of release 0.5.0, in TIDEWATER_RELEASES"]
+async fn a_ledger_goes_back_before_the_activation_and_loses_no_record() {
     let upgrade = Upgrade::found().await;
-    let (rig, _oracle) = (&upgrade.rig, upgrade.start_oracle(&upgrade.old));
-    rig.cluster.start(Process::Maker).unwrap();
+    let (rig, old, new) = (&upgrade.rig, &*upgrade.old, Path::new(PROGRAM));
+    let _oracle = upgrade.start_oracle(new);
+    rig.cluster.start_with(new, Process::Maker).unwrap();
     let conduct = async {
-        upgrade.trading_goes_on().await;
-        let mut listed = vec![];
-        for ledger in rig.client.ledgers() {
-            upgrade.all_take_a_snapshot(ledger.id()).await;
-            listed.push(Listed::by_the_runbook(&rig.shell, ledger.name()).await);
+        upgrade.trading_begins().await;
+        // The release's history and audit are away from here until the ledger has gone back.
+        upgrade.succeeds(old, "audit --state audit.state").await;
+        for program in [new, old] {
+            for ledger in [SALTMARSH, VENUE] {
+                for seat in 0..KEYS as u8 {
+                    rig.cluster.stop([replica(ledger, seat)]).await;
+                    upgrade.restart_whole(ledger, seat, program).await;
+                }
+                upgrade.replace_observers(ledger, program).await;
+                upgrade.all_take_a_snapshot(ledger).await;
+            }
         }
-        rig.cluster.stop(rig.site().replicas()).await;
-        rig.site().replicas().for_each(|it| rig.cluster.start_with(PROGRAM.as_ref(), it).unwrap());
-        for ledger in rig.site().deployment().ledger_ids() {
-            upgrade.all_serve(ledger).await;
-            upgrade.all_take_a_snapshot(ledger).await;
-        }
-        let observers = Vec::from_iter(listed.iter().flat_map(|it| it.start(&rig.shell)));
-        upgrade.only_observers_have_the_records().await;
-        upgrade.succeeds(&upgrade.old, "audit").await;
-        observers
+        upgrade.succeeds(old, "audit --state audit.state").await;
+        rig.cluster.start_with(old, GATEWAY).unwrap();
+        upgrade.both_programs_trade().await;
+        let status = upgrade.history_status().await;
+        assert!(status.iter().all(|it| it["gaps"] == json!([])), "{status:?}");
+
+        // Every client is new, and its gateway too, while every leader is old.
+        upgrade.upgrade(GATEWAY).await;
+        upgrade.both_programs_trade().await;
+        upgrade.observers_have_every_record().await;
     };
-    let _observers = upgrade.while_trading(conduct).await;
+    upgrade.while_trading(conduct).await;
     assert!(upgrade.rig.finish().await.fills > 0);
 }
 
@@ -96,23 +102,21 @@ impl Upgrade {
         assert!(up.wait().await.unwrap().success());
         let cluster = Cluster::open(folder.path(), old.as_ref()).unwrap();
         let rig = Rig::around(cluster, folder, turn).await;
-        Self { rig, old: old.into(), has_new_gateway: Cell::new(false), rounds: Default::default() }
+        Self { rig, old: old.into(), rounds: Default::default() }
     }
 
-    /// Returns the observers, which the audit still needs.
-    async fn conduct(&self) -> Vec<Service> {
+    async fn conduct(&self) {
         let (rig, old, new) = (&self.rig, &*self.old, Path::new(PROGRAM));
         let [from, newest] = [Version::PREVIOUS_RELEASE, Version::CURRENT].map(Version::number);
         let [upgraded, released] = [newest, from].map(|supported| [supported; KEYS]);
         let mut _oracle = self.start_oracle(old);
         [GATEWAY, Process::Maker].into_iter().for_each(|it| rig.cluster.start(it).unwrap());
-        self.trading_goes_on().await;
+        self.trading_begins().await;
         self.both_programs_trade().await;
 
-        // The gateway, relay, oracle and maker are still the release's.
-        let mut observers = vec![];
+        // The gateway, relay, oracle and maker are still the release's. So are the venue's observers.
+        self.replace_observers(SALTMARSH, new).await;
         for ledger in [SALTMARSH, VENUE] {
-            observers.extend(self.start_observers(ledger).await);
             self.roll(ledger).await;
         }
         self.both_programs_trade().await;
@@ -125,7 +129,7 @@ impl Upgrade {
         );
 
         self.upgrade(GATEWAY).await;
-        self.has_new_gateway.set(true);
+        self.replace_observers(VENUE, new).await;
         self.both_programs_trade().await;
         self.upgrade(Process::Maker).await;
         _oracle = self.start_oracle(new);
@@ -140,10 +144,10 @@ impl Upgrade {
             json!([[newest, upgraded], [newest, upgraded], [from, released]])
         );
         self.upgrade(RELAY).await;
-        observers.extend(self.start_observers(FERROW).await);
         for seat in 0..KEYS as u8 {
             self.upgrade_replica(FERROW, seat).await;
         }
+        self.replace_observers(FERROW, new).await;
         self.activate_amid_crashes(FERROW).await;
         assert_eq!(self.versions().await, json!(vec![(newest, upgraded); 3]));
         standby.passes(rig, "checked_block").await;
@@ -155,36 +159,36 @@ impl Upgrade {
         assert!(refusal.contains("needs a newer Tidewater"), "{refusal}");
         self.trades(new, &self.through_gateway()).await;
         becomes(vec![], || findings(&rig.shell, "")).await;
-        self.only_observers_have_the_records().await;
-        observers
+        self.observers_have_every_record().await;
     }
 
-    async fn start_observers(&self, ledger: LedgerId) -> Vec<Service> {
-        let (shell, name) = (&self.rig.shell, self.rig.ledger(ledger).name());
-        Listed::by_the_runbook(shell, name).await.start(shell)
+    /// Restarts the observers of `ledger` with `program`, one at a time, on the same folders.
+    async fn replace_observers(&self, ledger: LedgerId, program: &Path) {
+        for number in 0..OBSERVERS_MIN {
+            let observer = Process::Observer(ledger, number);
+            self.rig.cluster.stop([observer]).await;
+            self.rig.cluster.start_with(program, observer).unwrap();
+            assert_all_have_every_record(self.rig.ledger(ledger)).await;
+        }
     }
 
-    async fn only_observers_have_the_records(&self) {
+    async fn observers_have_every_record(&self) {
         for ledger in self.rig.client.ledgers() {
             assert_all_have_every_record(ledger).await;
         }
-        let is_record = |it: fs::DirEntry| it.path().extension().is_some_and(|it| it == "records");
-        for replica in self.rig.site().replicas() {
-            let files = || fs::read_dir(self.rig.site().data(replica).join("records")).unwrap();
-            becomes(false, async || files().flatten().any(is_record)).await;
-        }
+    }
+
+    /// What the gateway says of its history of each ledger.
+    async fn history_status(&self) -> Vec<serde_json::Value> {
+        let mut web = Web::open(&self.rig.cluster.gateway(0).unwrap().http).await;
+        web.get("/v1/status").await["history"].as_array().unwrap().clone()
     }
 
     /// Each release's command line, straight to the replicas and through the gateway.
     async fn both_programs_trade(&self) {
-        let through = self.through_gateway();
-        // The release's gateway passes on no signed answers, so a new client has to trust it.
-        let trust = if self.has_new_gateway.get() { "" } else { "--trusts-gateway" };
-        for (program, through) in
-            [(&*self.old, through.clone()), (PROGRAM.as_ref(), format!("{through} {trust}"))]
-        {
+        for program in [&*self.old, PROGRAM.as_ref()] {
             self.trades(program, "").await;
-            self.trades(program, &through).await;
+            self.trades(program, &self.through_gateway()).await;
         }
     }
 
@@ -354,6 +358,13 @@ impl Upgrade {
             let index = || scrape(&replica.metrics_address, "snapshot_index");
             becomes(true, async || index().await > Some(at.number as f64)).await;
         }
+    }
+
+    /// A trader's round ends even if the maker has yet to quote.
+    async fn trading_begins(&self) {
+        let book = async || persist(|| self.rig.ledger(VENUE).book(BTC, 1)).await.unwrap().value;
+        becomes(false, async || book().await.asks.is_empty()).await;
+        self.trading_goes_on().await;
     }
 
     async fn trading_goes_on(&self) {

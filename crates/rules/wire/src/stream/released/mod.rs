@@ -1,4 +1,4 @@
-//! Compares today's declarations with those of the previous release, which `0.4.0.txt` pins.
+//! Compares today's declarations with those of the previous release, which `0.5.0.txt` pins.
 
 mod layouts;
 
@@ -16,12 +16,13 @@ use crate::*;
 const EXAMPLES: usize = 20_000;
 
 fn released() -> Layouts {
-    Layouts::parse(include_str!("0.4.0.txt"))
+    Layouts::parse(include_str!("0.5.0.txt"))
 }
 
-/// The files at the top of this crate, joined, without their headers.
+/// The files at the top of this crate and in two of its folders, joined, without their headers.
 fn todays_source() -> String {
-    let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src")).unwrap();
+    let read = |folder| fs::read_dir(format!("{}/{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let entries = ["src", "src/answer", "src/stream"].into_iter().flat_map(read);
     let files = entries.map(|it| it.unwrap().path()).filter(|it| it.is_file());
     files.map(|it| fs::read_to_string(it).unwrap().replace("//!", "//")).collect()
 }
@@ -64,15 +65,18 @@ fn each_field_that_released_layouts_leave_out_is_listed_as_added() {
 fn released_calls_and_answers_are_read_and_written_unchanged() {
     let (released, random) = (released(), &mut ChaCha8Rng::seed_from_u64(1));
     for _ in 0..EXAMPLES {
+        // The declarations allow an `ActFor` within another, and the decoder does not.
+        let assert_nested = |why: &dyn ToString| assert!(why.to_string().contains("act_for"));
         let call = released.example("Call", random);
         match decode::<Call>(&call) {
             Ok(read) => assert_eq!(encode(&read), call),
-            // The declarations allow an `ActFor` within another, and the decoder does not.
-            Err(why) => assert!(why.to_string().contains("act_for"), "{why}"),
+            Err(why) => assert_nested(&why),
         }
         let bytes = released.example("Response", random);
-        let response = Response::read(&bytes).unwrap();
-        assert_eq!(response.clone().into_bytes(), bytes, "{response:?}");
+        match Response::read(&bytes) {
+            Ok(read) => assert_eq!(read.clone().into_bytes(), bytes, "{read:?}"),
+            Err(why) => assert_nested(&why),
+        }
     }
 }
 
