@@ -724,7 +724,13 @@ def test_a_short_reserve_and_silent_signers_are_not_called_backed(cluster, page)
 
 def test_the_history_shows_a_withdrawals_amount_and_address(cluster, page):
     def to_withdrawal(answer):
-        entry = {"kind": "redemption", "asset": 0, "amount": "250", "number": 7, "reference": "0xab"}
+        entry = {
+            "kind": "redemption",
+            "asset": 0,
+            "amount": "250",
+            "number": 7,
+            "reference": "0xab",
+        }
         for item in answer["items"]:
             item["event"] = {"type": "gate", "entry": entry}
 
