@@ -167,7 +167,9 @@ impl Guardian {
                     Some(requested <= *most)
                 }
                 Some(Err(Error::Short { .. } | Error::Disagreement(_))) => Some(false),
-                Some(Err(error @ Error::Chain(_))) => round.note(Err::<bool, _>(error)),
+                Some(Err(error @ (Error::Chain(_) | Error::NodeBehind { .. }))) => {
+                    round.note(Err::<bool, _>(error))
+                }
                 _ => None,
             };
             for (request, amount) in refills {

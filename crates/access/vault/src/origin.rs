@@ -84,7 +84,8 @@ impl Vault {
         Ok(())
     }
 
-    /// The blocks that may have deployed `float`. Nodes drop old transactions from their index of hashes.
+    /// The blocks that may have deployed `float`. Nodes drop old transactions from their index of hashes,
+    /// and their index of logs may have gaps.
     fn blocks_of_deployment(&self, node: &Node, float: Address, at: &Head) -> Result<Vec<u64>> {
         for &hash in &self.deployed_by {
             let names_float = |it: &Log| it.topics().get(1) == Some(&float.into_word());
@@ -94,15 +95,18 @@ impl Vault {
         }
         let later = self.later_floats.iter().find(|it| it.address == float);
         let topics = vec![vec![ProxyCreation::SIGNATURE_HASH], vec![float.into_word()]];
-        let found = node.search(
-            &Filter { addresses: vec![], topics },
-            self.start.saturating_sub(FOUNDING_BLOCKS_MAX),
-            later.map_or(self.start, |it| it.since).min(at.number),
-        )?;
-        match found[..] {
-            [] => Err(unanswered("the transaction that deployed the float")),
-            _ => Ok(found.iter().map(|it| it.0).collect()),
+        let filter = Filter { addresses: vec![], topics };
+        let last = later.map_or(self.start, |it| it.since).min(at.number);
+        let found = node.search(&filter, self.start.saturating_sub(FOUNDING_BLOCKS_MAX), last)?;
+        if !found.is_empty() {
+            return Ok(found.iter().map(|it| it.0).collect());
         }
+        for block in (last.saturating_sub(FOUNDING_BLOCKS_MAX)..=last).rev() {
+            if !node.logs(&node.head(block)?, std::slice::from_ref(&filter))?.is_empty() {
+                return Ok(vec![block]);
+            }
+        }
+        Err(unanswered("the transaction that deployed the float"))
     }
 
     fn check_floats_origin(&self, node: &Node, float: Address, at: &Head) -> Result<()> {

@@ -35,6 +35,8 @@ pub struct Signer {
     /// The same, past a block whose state the node has pruned. It takes such deposits to have arrived whole,
     /// which stands only if the gate comes to the same.
     presumed: Option<Checked>,
+    /// Whether the gate has come to something else, so that it is reading those blocks again.
+    has_differed: bool,
     /// Those of the last round, by digest, since signing takes far longer than hashing.
     signatures: BTreeMap<B256, String>,
 }
@@ -65,9 +67,20 @@ impl Round {
 impl Signer {
     /// `key` is its name at the gate, and `wallet` is one of the float's owners.
     pub fn new(vault: Vault, node: Node, key: Key, wallet: Wallet) -> Self {
-        let (follower, (log, checked, presumed, signatures)) =
+        let (follower, (log, checked, presumed, has_differed, signatures)) =
             (vault.follower(&node), Default::default());
-        Self { vault, node, key, wallet, log, follower, checked, presumed, signatures }
+        Self {
+            vault,
+            node,
+            key,
+            wallet,
+            log,
+            follower,
+            checked,
+            presumed,
+            has_differed,
+            signatures,
+        }
     }
 
     /// `gate` must come from a replica that this signer trusts, whose clock then read `now`.
@@ -121,6 +134,7 @@ impl Signer {
             return Err(Error::Disagreement(cause.into()));
         }
         self.checked = Some(Checked { digest: gate.digest, ..checked });
+        (self.presumed, self.has_differed) = (None, false);
         Ok(())
     }
 
@@ -140,19 +154,20 @@ impl Signer {
     /// this signer is catching up, or if a restore has taken the gate back.
     fn check(&mut self, gate: &GateView) -> Result<bool> {
         let checked = self.catch_up(gate)?;
-        if self.vault.cursor(checked.cursor) != self.vault.cursor(gate.progress.cursor) {
-            return Ok(false);
+        let is_level = self.vault.cursor(checked.cursor) == self.vault.cursor(gate.progress.cursor);
+        if is_level {
+            let was_presumed = self.presumed.take().is_some();
+            self.has_differed = was_presumed && checked.digest != gate.digest;
+            if checked.digest == gate.digest {
+                self.checked = Some(checked);
+            } else if !was_presumed {
+                let cause = "the gate has taken other deposits or payments than the chain has";
+                return Err(Error::Disagreement(cause.into()));
+            }
         }
-        match (checked.digest == gate.digest, self.presumed.take()) {
-            (true, _) => self.checked = Some(checked),
-            (false, None) => Err(Error::Disagreement(
-                "the gate has taken other deposits or payments than the chain has".into(),
-            ))?,
-            (false, Some(_)) => Err(Error::Disagreement(
-                "the gate differs from the chain's logs, and the node lacks the old balances that could say why; use a node that has them, or `--accept`".into(),
-            ))?,
-        }
-        Ok(true)
+        let cause = "the gate differs from the chain's logs, and the node lacks the old balances that \
+                     could say why; use a node that has them, or `--accept`";
+        if self.has_differed { Err(Error::Disagreement(cause.into())) } else { Ok(is_level) }
     }
 
     fn catch_up(&mut self, gate: &GateView) -> Result<Checked> {

@@ -112,10 +112,10 @@ impl Provider {
                     logs.retain(|it| number(&it["blockNumber"]).is_ok_and(|it| it <= known));
                 }
             }
-            "eth_call" | "eth_getCode" => {
-                if is_past(habits.state_blocks, blocks.block(&params[1])?.head.number) {
-                    return Err("missing trie node".into());
-                }
+            "eth_call" | "eth_getCode"
+                if is_past(habits.state_blocks, blocks.block(&params[1])?.head.number) =>
+            {
+                return Err("missing trie node".into());
             }
             "eth_getTransactionReceipt" => {
                 let block = number(&result["blockNumber"]);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
+use chain::abi::TestToken::{admitCall, pauseCall, setHabitsCall};
 use chain::{Habits, Node, Transport};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,13 +28,15 @@ fn request_theft(world: &World) {
 
 #[test]
 fn a_guardian_cancels_a_request_that_the_nodes_index_leaves_out() {
-    let mut world = with(Habits { lag_percent: 100, lag_blocks: u64::MAX, ..Habits::default() });
+    let blind = Habits { lag_percent: 100, lag_blocks: u64::MAX, ..Habits::default() };
+    let mut world = with(Habits { indexed_blocks: Some(20), ..blind });
     request_theft(&world);
     world.chain.mine(1_000);
     world.guard();
     assert_eq!((reserve(&world).requests().count(), &world.problems), (1, &["not_ready"].into()));
+    world.problems.clear();
     world.guard();
-    assert_eq!(reserve(&world).requests().count(), 0);
+    assert_eq!((reserve(&world).requests().count(), &world.problems), (0, &[].into()));
 }
 
 /// Fails every call after the first few.
@@ -129,6 +132,38 @@ fn a_signer_that_has_lost_its_file_needs_no_old_state() {
     world.assert_exact();
 }
 
+#[test]
+fn a_signer_without_old_state_presumes_no_deposit_that_the_gate_denies() {
+    let mut world = World::funded(Chain::simulated());
+    world.call_token("issuer", setHabitsCall { feePercent: 1, returnsNothing: false });
+    world.deposit("ann", 200);
+    world.call_token("issuer", setHabitsCall { feePercent: 0, returnsNothing: false });
+    world.chain.mine(1_200);
+    (0..3).for_each(|_| world.settle());
+    world.nodes[0] = world.chain.node_with(Habits { state_blocks: Some(50), ..Habits::default() });
+    world.start_signer(0, "signer 0");
+    world.signers[1] = None;
+    world.withdraw("ann", 10);
+    (0..5).for_each(|_| _ = world.sign(0));
+    for _ in 0..3 {
+        world.problems.clear();
+        assert_eq!((world.sign(0), &world.problems), (vec![], &["disagreement"].into()));
+    }
+    let gate = world.gate();
+    world.signers[0].as_mut().unwrap().accept(&gate).unwrap();
+    world.settle();
+    world.assert_exact();
+}
+
+#[test]
+fn a_guardian_says_that_its_node_has_stopped() {
+    let mut world = World::funded(Chain::simulated());
+    let mut gate = world.gate();
+    gate.progress.cursor += 100 * 100_000;
+    let problems = world.guardian.as_mut().unwrap().round(Some((0, &gate)));
+    assert_eq!(Vec::from_iter(problems.iter().map(|it| it.code())), ["node_behind"]);
+}
+
 /// `VAULT_SEED` picks other histories.
 #[test]
 fn drawn_habits_of_nodes_and_tokens_lose_nothing_and_let_no_theft_through() {
@@ -137,8 +172,6 @@ fn drawn_habits_of_nodes_and_tokens_lose_nothing_and_let_no_theft_through() {
 }
 
 fn run_with_habits(seed: u64) {
-    use chain::abi::TestToken::{admitCall, pauseCall};
-
     println!("VAULT_SEED={seed}");
     let (mut random, mut world) =
         (ChaCha8Rng::seed_from_u64(seed), World::funded(Chain::simulated()));
