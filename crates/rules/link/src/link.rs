@@ -263,6 +263,10 @@ impl Link {
         self.retired = true;
     }
 
+    pub fn is_retired(&self) -> bool {
+        self.retired
+    }
+
     /// The greatest height in any of the peer's final checkpoints.
     pub fn seen(&self) -> Height {
         self.bound.seen

@@ -23,30 +23,40 @@ pub struct Keys {
     /// A lookup that has outlasted its wait. No other begins until it ends.
     late: Option<Pending<Option<SecretKey>>>,
     held: BTreeMap<Key, SecretKey>,
-    /// When each was last asked for.
+    /// Those that it does not hold, and when each was last looked up.
+    absent: BTreeMap<Key, u64>,
+    /// Those of them that a working link needs, and when it last did.
     missing: BTreeMap<Key, u64>,
 }
 
 impl Keys {
     pub fn new(host: &Host, ring: Arc<dyn KeyRing>, metrics: Arc<Metrics>) -> Self {
-        let (ring, (late, held, missing)) = (host.worker("key-ring", ring), Default::default());
-        Self { metrics, ring, late, held, missing }
+        let (late, held, absent, missing) = Default::default();
+        Self { metrics, ring: host.worker("key-ring", ring), late, held, absent, missing }
     }
 
+    /// Reports a key that it lacks.
     pub async fn find(&mut self, now: u64, public: Key) -> Option<&SecretKey> {
-        let is_due = |asked: &u64| now - asked >= RETRY.0;
-        if !self.held.contains_key(&public) && self.missing.get(&public).is_none_or(is_due) {
+        if self.try_to_find(now, public).await.is_some() {
+            self.missing.remove(&public);
+        } else if self.missing.insert(public, now).is_none() {
+            tracing::warn!(%public, "this replica lacks a link key, and cannot sign with it");
+        }
+        self.metrics.missing_keys.set(self.missing.len() as i64);
+        self.held.get(&public)
+    }
+
+    /// For a key that its operators may rightly have destroyed.
+    pub async fn try_to_find(&mut self, now: u64, public: Key) -> Option<&SecretKey> {
+        // A key that has not been needed for a while has been retired.
+        self.missing.retain(|_, needed| now - *needed < 3 * RETRY.0);
+        self.metrics.missing_keys.set(self.missing.len() as i64);
+        self.absent.retain(|_, asked| now - *asked < RETRY.0);
+        if !self.held.contains_key(&public) && !self.absent.contains_key(&public) {
             let found = self.look_up(public).await;
             self.held.extend(found.map(|secret| (secret.public(), secret)));
-            if self.held.contains_key(&public) {
-                self.missing.remove(&public);
-            } else if self.missing.insert(public, now).is_none() {
-                tracing::warn!(%public, "this replica lacks a link key, and cannot sign with it");
-            }
+            self.absent.insert(public, now);
         }
-        // A key that has not been needed for a while has been retired.
-        self.missing.retain(|_, asked| now - *asked < 3 * RETRY.0);
-        self.metrics.missing_keys.set(self.missing.len() as i64);
         self.held.get(&public)
     }
 

@@ -39,12 +39,13 @@ impl Final {
 pub type Finals = Arc<Mutex<BTreeMap<LedgerId, watch::Receiver<Option<Arc<Final>>>>>>;
 
 /// The last block that every link has a certificate of, or of a later one. A link that is silent
-/// after a restore needs none.
+/// after a restore needs none, and nor does a retired ledger's.
 pub fn certified_block(finals: &Finals, head: &Head) -> u64 {
     let block = |newest: &watch::Receiver<Option<Arc<Final>>>| {
         newest.borrow().as_ref().map_or(0, |it| it.certificate.checkpoint.block)
     };
-    let (finals, links) = (finals.lock(), head.links.iter().filter(|link| !link.is_silent()));
+    let finals = finals.lock();
+    let links = head.links.iter().filter(|link| !link.is_silent() && !link.is_retired());
     links.map(|link| finals.get(&link.peer()).map_or(0, block)).min().unwrap_or(head.block.number)
 }
 
@@ -127,7 +128,7 @@ impl Notary {
             match link.tally.made(name, checkpoint.clone(), made) {
                 Some(certified) => link.publish(&node, certified),
                 None if link.tally.is_outdated(checkpoint.block) => {}
-                None => signings.extend(self.signing(unsigned, name).await),
+                None => signings.extend(self.signing(head, unsigned, name).await),
             }
         }
         let waiting: Vec<_> =
@@ -140,7 +141,7 @@ impl Notary {
                 let name = name_of(&unsigned.checkpoint);
                 let certified = self.handovers.made(name, unsigned.checkpoint.clone(), ());
                 self.offer(certified);
-                signings.extend(self.signing(unsigned, name).await);
+                signings.extend(self.signing(head, unsigned, name).await);
             }
         }
         self.ask_for_signatures();
@@ -186,9 +187,15 @@ impl Notary {
         }
     }
 
-    async fn signing(&mut self, unsigned: &Unsigned, name: Name) -> Option<Signing> {
+    async fn signing(&mut self, head: &Head, unsigned: &Unsigned, name: Name) -> Option<Signing> {
         let (checkpoint, own) = (&unsigned.checkpoint, self.node.config.replica);
-        let key = self.keys.find(self.node.now(), unsigned.keys.0[own.index()]).await?;
+        let (now, public) = (self.node.now(), unsigned.keys.0[own.index()]);
+        // A ledger that is off for good can take part in no repair, so its link keeps old keys for ever.
+        let is_retired = |it: &Link| it.is_retired() && it.peer() == checkpoint.destination;
+        let key = match head.links.iter().any(is_retired) {
+            true => self.keys.try_to_find(now, public).await?,
+            false => self.keys.find(now, public).await?,
+        };
         Some(Signing::new(checkpoint, name, link::attest(checkpoint, own, key).signature))
     }
 }

@@ -329,6 +329,24 @@ async fn a_new_proof_lands_within_two_seconds_behind_a_backlog_like_that_of_lagg
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_key_is_missed_that_only_a_retired_ledgers_link_needs() {
+    let venue = Group::start(&World::new(3), VENUE, Options::default()).await;
+    // The first new keys are lost, so the handover from them can never be signed.
+    for name in ["lost", "held"] {
+        let rotation = Operation::RotateKeys { keys: key_set(name, VENUE) };
+        assert_eq!(venue.operate(rotation).await, Ok(Done::Accepted));
+    }
+    for (index, seat) in venue.seats.iter().enumerate() {
+        seat.ring.0.lock().unwrap().push(key("held", VENUE, index));
+    }
+    pass(5_000).await;
+    assert_eq!(venue.metric(0, "missing_keys").await, 1.0);
+    assert_eq!(venue.operate(Operation::RetireLedger { ledger: HOME }).await, Ok(Done::Accepted));
+    pass(5_000).await;
+    assert_eq!(venue.metric(0, "missing_keys").await, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_keys_are_picked_up_without_a_restart_and_a_backlog_follows_two_rotations() {
     let (venue, home) = pair().await;
     home.run(&alice(), send_urgent(2_000)).await;
