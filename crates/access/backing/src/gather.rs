@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use certified::{Fault, State, StateProof, records, require_recent};
-use client::{Client, Error, Ledger, Result};
+use client::{At, Client, Error, Ledger, Result};
+use futures::FutureExt;
 use futures::future::{join, join_all, try_join_all, try_join3};
 use host::Priority;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::stream::{Evidence, Selection};
-use wire::{LedgerId, Payload, Refusal, Span, Stamp};
+use wire::{LedgerId, LedgerView, Payload, Refusal, Span, Stamp};
 
 use crate::flight::Bracket;
 use crate::{Doubt, Home, Report, STATEMENT_BYTES_MAX, Statement};
@@ -18,6 +19,8 @@ use crate::{Doubt, Home, Report, STATEMENT_BYTES_MAX, Statement};
 /// How long a collateral ledger's state is waited for. A drain can put one off for four seconds, and
 /// a follower holds the others' for ten.
 const STATE_WAIT: Duration = Duration::from_secs(6);
+/// A state that is at hand comes within this, and the venue is then not asked who is retired.
+const PROMPT_STATE: Duration = Duration::from_millis(100);
 /// A rotation of keys between two states, or a follower that fails, spoils one try.
 const TRIES: usize = 3;
 
@@ -113,8 +116,14 @@ async fn gather(
     from: Stamp,
 ) -> Result<(Statement, Vec<String>)> {
     let homes = &client.ledgers()[1..];
-    let first =
-        async |home| within(home, Instant::now() + STATE_WAIT, state(home, from, records)).await;
+    let overview = async { client.venue().overview().await.ok() }.shared();
+    let first = async |home| {
+        tokio::select! {
+            biased;
+            proof = within(home, Instant::now() + STATE_WAIT, state(home, from, records)) => proof,
+            gone = once_gone(client, home, overview.clone()) => Err(gone),
+        }
+    };
     let earlier = join_all(homes.iter().map(first)).await;
     // Pages are read beside the rest, since messages and held states are both kept only briefly.
     let read_homes = homes.iter().zip(&earlier).map(async |(home, proof)| match proof {
@@ -143,6 +152,22 @@ async fn gather(
     }
     statement.homes.resize(statement.venue.certified.state.links.len(), None);
     Ok((statement, omissions))
+}
+
+/// Ends only if `home` will never answer, so that no statement waits for it.
+async fn once_gone(
+    client: &Client,
+    home: &Ledger,
+    venue: impl Future<Output = Option<At<Box<LedgerView>>>>,
+) -> Error {
+    sleep(PROMPT_STATE).await;
+    if let Some(venue) = venue.await
+        && client.seems_gone(home.id(), &venue.value).await
+    {
+        let cause = "it is retired and switched off".to_owned();
+        return Error::Unreachable { ledger: home.name().into(), cause };
+    }
+    std::future::pending().await
 }
 
 /// A state that is stamped `from` or later.

@@ -418,6 +418,9 @@ async fn whatever_goes_on_without_a_retired_ledger_says_so() {
     for command in ["collateral", "extend --all --life 1day", "relay --once"] {
         says(command, 0, "this leaves out ferrow").await;
     }
+    let backing = shell.run("backing").await;
+    let said = String::from_utf8([backing.stdout, backing.stderr].concat()).unwrap();
+    assert!(said.contains("it is retired and switched off"), "{said}");
     says("keeper revoke", 1, "any keeper there stays approved").await;
     let refreshed = shell.text("operator refresh").await;
     assert!(refreshed.starts_with("ferrow was skipped") && !refreshed.contains("up to date"));
