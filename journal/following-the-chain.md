@@ -34,5 +34,6 @@ These are counts of calls, and were not timed on a real node.
 The simulated chain can give each server a node with habits drawn from a seed: limits on ranges, results and bursts, a short index of transactions, searches that end early, orphans and nulls. Pruned state has a story of its own.
 Its token can be paused in three ways and have an allowlist, as the one on anvil can.
 One of the first 104 seeds failed: with no old receipts and an index that gave nothing, a guardian could not find the float's deployment. It now reads the headers too.
+Twenty-three rules were then taken out, one at a time. Each failed a story, two of them only after their stories had been made stricter.
 
 **No real client has been run.** Debian 12 has no package that mentions Ethereum, and conda-forge, as far as it could be reached, has none of Geth, Reth, Erigon, Besu and Nethermind. So the words for halts and refusals are checked only against anvil.

@@ -3,7 +3,6 @@
 use alloy_sol_types::SolCall;
 use chain::Call;
 use chain::abi::AccessManager::{cancelCall, grantRoleCall};
-use chain::abi::TestToken::setBalanceCall;
 use tidewater_vault::Step;
 use wire::{Action, Amount, SecretKey};
 
@@ -70,15 +69,14 @@ fn a_guardian_is_not_removed_before_its_successor_can_cancel(chain: Chain) {
 fn a_token_pays_nothing_before_its_first_block(chain: Chain) {
     let mut world = World::funded(chain);
     world.mint_eur("ann", 1_000);
-    let token = world.add_token(200);
-    for (owner, whole) in [(world.vault.reserve, 700), (world.vault.float, 500)] {
-        let fill = setBalanceCall { owner, balance: token.raw(usd(whole)) };
-        world.chain.sender("issuer").run(&Call::new(token.address, &fill)).unwrap();
-    }
+    let token = world.add_token(200, [700, 500]);
     let (to, fee_max) = (address("ann").to_string(), Amount::ZERO);
     let redeem = Action::Redeem { asset: EUR, amount: usd(100), to, fee_max };
     world.home.run(&SecretKey::from_phrase("ann"), redeem).unwrap();
     world.withdraw("bob", 10);
+    // No report has named the asset yet.
+    world.report();
+    assert_eq!(world.carry(), 2);
     world.settle();
     let paid = |world: &World| world.holds_of(&token, address("ann"));
     assert_eq!((paid(&world), world.holds(address("bob"))), (Amount::ZERO, usd(WEALTH - 990)));

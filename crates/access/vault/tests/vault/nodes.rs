@@ -61,18 +61,21 @@ fn a_guardian_cancels_before_its_other_work_and_resumes_where_it_was() {
     let saved =
         serde_json::to_string(world.guardian.as_ref().unwrap().follower.progress()).unwrap();
     world.nodes[GUARDIAN] = Node::new(Arc::new(Rationed(world.chain.node.clone(), left.clone())));
-    let run = |world: &mut World, calls| {
+    let run = |world: &mut World, blocks, calls| {
         request_theft(world);
+        world.chain.mine(blocks);
         left.store(calls, Relaxed);
         world.problems.clear();
         world.guard();
         assert_eq!(reserve(world).requests().count(), 0);
     };
     world.start_guardian("guardian");
-    run(&mut world, 15);
+    run(&mut world, 0, 15);
+    world.start_guardian("guardian");
+    run(&mut world, 100, 15);
     world.start_guardian("guardian");
     world.guardian.as_mut().unwrap().follower.resume(serde_json::from_str(&saved).unwrap());
-    run(&mut world, 200);
+    run(&mut world, 0, 300);
     assert_eq!(world.problems, [].into());
 }
 
@@ -238,7 +241,7 @@ fn a_token_that_a_node_refuses_to_read_stops_only_itself() {
     let mut world = World::funded(Chain::simulated());
     world.mint_eur("ann", 10);
     let refusing =
-        Refusing(world.chain.node.clone(), format!("{:#x}", world.add_token(10).address));
+        Refusing(world.chain.node.clone(), format!("{:#x}", world.add_token(10, [0, 0]).address));
     world.nodes.fill(Node::new(Arc::new(refusing)));
     world.start_all();
     world.settle();

@@ -202,7 +202,7 @@ fn a_vault_that_shrinks_or_is_frozen_pays_nothing(chain: Chain) {
 
 fn a_token_that_is_paused_or_short_stops_only_itself(chain: Chain) {
     let mut world = World::funded(chain);
-    let token = world.add_token(5);
+    let token = world.add_token(5, [0, 0]);
     let issuer = world.chain.sender("issuer");
     let fill = |owner, whole| {
         let fill = setBalanceCall { owner, balance: token.raw(usd(whole)) };

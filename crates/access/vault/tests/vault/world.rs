@@ -298,15 +298,20 @@ impl World {
     }
 
     /// Adds [`EUR`] to the reserve and the gate. Its first block is `blocks` after its deployment.
-    pub fn add_token(&mut self, blocks: u64) -> Token {
+    pub fn add_token(&mut self, blocks: u64, [in_reserve, in_float]: [u64; 2]) -> Token {
         let address = self.chain.deploy_token(18);
         let since = self.chain.node.latest().unwrap().number + blocks;
         let token = Token { asset: EUR, address, since, ..self.token().clone() };
+        for (owner, whole) in [(self.vault.reserve, in_reserve), (self.vault.float, in_float)] {
+            let fill = setBalanceCall { owner, balance: token.raw(usd(whole)) };
+            self.chain.sender("issuer").run(&Call::new(address, &fill)).unwrap();
+        }
         self.vault.tokens.push(token.clone());
         crate::keys::apply(self);
         self.start_all();
         self.chain.pass(7 * DAY);
         crate::keys::apply(self);
+        self.settle();
         let mut terms = Box::new(self.gate().terms);
         terms.assets.push(GateAsset { asset: EUR, ..terms.assets[0] });
         self.home.operate(Operation::SetGate { terms, cursor: None }).unwrap();
