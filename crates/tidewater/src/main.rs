@@ -61,6 +61,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command, output: Output) -> Outcome {
     cluster::die_with_supervisor()?;
+    name_the_block_in_panics();
     service::allow_many_connections()?;
     let _flushes_logs = service::start_logging(output, command.is_server());
     let runtime = match command.threads() {
@@ -76,4 +77,16 @@ fn run(command: Command, output: Output) -> Outcome {
         }
         command.run(output).await
     })
+}
+
+fn name_the_block_in_panics() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if let Some(block) = ledger::block_being_executed() {
+            eprintln!(
+                "stopped while executing block {block}; see \"A block stops a ledger\" in the runbook"
+            );
+        }
+    }));
 }

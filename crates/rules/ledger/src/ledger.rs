@@ -388,6 +388,7 @@ impl<R: Rules> Ledger<R> {
         block: &CheckedBlock,
         height: Height,
     ) -> Executed {
+        let _executing = crate::executing::Executing::block(number);
         let now = self.place((number, term), block, height);
         assert!(
             number > self.last.number && block.version >= self.version,
@@ -618,6 +619,7 @@ impl<R: Rules> Ledger<R> {
             ledger: link.peer(),
             state: self.state_of(link),
             bound: link.bound(&self.last),
+            upper: link.upper(&self.last),
             backlogged: link.outbox().backlog() >= self.protocol.backlog_max,
             backlog: link.outbox().backlog(),
             seen: link.seen(),

@@ -237,6 +237,8 @@ pub struct Peer {
     pub state: LinkState,
     /// It is fresh only if the link was open as the block began.
     pub bound: Bound,
+    /// The upper bound on its height, which `bound` hides once it is retired.
+    pub upper: Option<wire::Height>,
     /// Whether so much is waiting on the link that new locks and releases must be refused.
     pub backlogged: bool,
     /// How many messages were waiting on the link as the block began.

@@ -1,6 +1,6 @@
 //! Quantities. Each is an integer count of millionths, written as a decimal string.
 //!
-//! The operators panic on overflow, in release builds too. Input is bounded by the `MAX` of its
+//! The operators panic on overflow, in release builds too, and name their caller. Input is bounded by the `MAX` of its
 //! type before any arithmetic, which keeps every product and sum far inside `i128`.
 
 use std::fmt;
@@ -63,6 +63,7 @@ macro_rules! decimal {
             type Output = Self;
 
             #[inline]
+            #[track_caller]
             fn $method(self, other: Self) -> Self {
                 Self(std::ops::$op::$method(self.0, other.0))
             }
@@ -70,6 +71,7 @@ macro_rules! decimal {
 
         impl std::ops::$assign for $name {
             #[inline]
+            #[track_caller]
             fn $assign_method(&mut self, other: Self) {
                 *self = std::ops::$op::$method(*self, other);
             }
@@ -121,6 +123,7 @@ impl std::ops::Neg for Usd {
     type Output = Self;
 
     #[inline]
+    #[track_caller]
     fn neg(self) -> Self {
         Self(-self.0)
     }
@@ -130,6 +133,7 @@ impl std::ops::Neg for Size {
     type Output = Self;
 
     #[inline]
+    #[track_caller]
     fn neg(self) -> Self {
         Self(-self.0)
     }
