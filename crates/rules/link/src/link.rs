@@ -258,6 +258,11 @@ impl Link {
         if self.retired { bound.retired() } else { bound }
     }
 
+    /// A height that the peer cannot have passed at the block `now`, even if it is retired.
+    pub fn upper(&self, now: &BlockInfo) -> Option<Height> {
+        self.bound.at(now, &self.protocol).upper
+    }
+
     /// Makes the bound [retired](Bound::retired) for good. Messages still pass both ways.
     pub fn retire(&mut self) {
         self.retired = true;
