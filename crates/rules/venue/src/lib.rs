@@ -18,6 +18,7 @@ mod change;
 mod chores;
 mod collateral;
 mod delisting;
+mod derived;
 mod figures;
 mod funding;
 mod import;

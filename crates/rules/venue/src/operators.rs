@@ -91,7 +91,7 @@ impl Venue {
             Operation::ChargeShortfalls { charges } => self.custody().charge(context, charges),
             _ => {}
         }
-        self.assess_prices(context);
+        self.rederive_after_operation(context);
         self.shared.listings.epoch += 1;
         // The watch is right only about accounts that have been reviewed since they changed.
         self.review_touched(context);
@@ -198,7 +198,7 @@ impl Venue {
     }
 
     fn set_terms(&mut self, terms: &VenueTerms) -> Result<(), Refusal> {
-        terms.check()?;
+        terms.check_for(self.shared.version)?;
         let old = std::mem::replace(&mut self.shared.terms, terms.clone());
         if terms.reporters != old.reporters {
             self.shared.forget_prices();

@@ -3,8 +3,8 @@
 
 use ledger::Context;
 use wire::{
-    Amount, AssetPrice, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate, Refusal,
-    Size, Span,
+    Amount, AssetPrice, Change, Doubt, Event, MarketPrice, MarketStatus, Price, Priced, Rate,
+    Refusal, Size, Span,
 };
 
 use crate::Venue;
@@ -95,12 +95,13 @@ impl Venue {
             || !self.traders.claims.rare.before_falls.is_empty()
         {
             self.shared.listings.stir();
-            self.follow_falls(|venue| venue.take_prices(context));
+            let held_back = self.shared.listings.priced().map(|(_, it)| it.held_back()).collect();
+            self.rederive(context, Self::take_prices);
+            self.shared.announce_held_back(context, held_back);
         }
     }
 
     fn take_prices(&mut self, context: &mut Context) {
-        let held_back = self.shared.listings.priced().map(|(_, it)| it.held_back()).collect();
         if self.shared.now.since(self.reporting.moved) >= self.shared.links.protocol.pace
             && self.shared.read_reports()
         {
@@ -110,8 +111,6 @@ impl Venue {
         if self.shared.pause.is_none() || self.shared.is_closed() {
             self.move_prices(context);
         }
-        self.assess_prices(context);
-        self.shared.announce_held_back(context, held_back);
     }
 
     /// A closed venue takes only the first price of an asset, without which its link cannot be repaired.
@@ -182,10 +181,16 @@ impl Venue {
             changed = true;
         };
         for market in &mut self.shared.listings.markets {
-            let was_sure = !market.pricing.in_doubt();
+            let (of, before) = (Priced::Market { market: market.terms.id }, market.pricing.doubt());
             if market.pricing.assess(now, age_max, market.status, pause) {
-                announce(Priced::Market { market: market.terms.id }, &market.pricing);
-                if was_sure {
+                announce(of, &market.pricing);
+                if before == Some(Doubt::Halted)
+                    && market.pricing.is_suspect()
+                    && self.shared.version.has(Change::ReopenedMarketsWait)
+                {
+                    self.shared.old_prices.add_reopened(of, now);
+                }
+                if before.is_none() {
                     let last = Due::at(market.mark(), now);
                     self.books.move_mark(
                         market.terms.id,

@@ -2,17 +2,18 @@
 //!
 //! Such an asset is in doubt, and its worse value is the backed share of its price. The price itself
 //! still moves, and the doubt gives no benefit, since the units cannot be worth more than that price.
-//! Nobody is liquidated for the missing share, which the signers may have misreported and anyone can cover.
-//! So liquidation counts earlier locks at the whole price, and an account whose locks it would count
-//! for more than the reserve holds may add no risk.
 //!
-//! A withdrawal from behind a position adds risk too. So the account's other collateral must cover what is
-//! left, and those locks then count as [added](crate::collateral::falls), as if it had released and locked them.
-//! So if it comes to rest on them later, a further fall in the backed share can liquidate it.
+//! One rule covers the missing share: **the signers' word stops an account, and never liquidates it.** They
+//! may have misreported, and anyone can cover. So liquidation counts earlier locks at the whole price, and so
+//! the cash from a seizure of them. While that is more than the reserve holds, the account may add no risk,
+//! and may withdraw nothing from behind a position. Operators who believe the report raise the haircut.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{ASSETS_MAX, Amount, Asset, AssetId, LedgerId, Message, Rate, ShortReserve, Usd};
+use wire::{
+    ASSETS_MAX, Amount, Asset, AssetId, Change, LedgerId, Message, Priced, Rate, Refusal,
+    ShortReserve, Usd,
+};
 
 use crate::change::Changing;
 use crate::math::worth_floor;
@@ -71,12 +72,29 @@ impl AccountRef<'_> {
     /// locks, or in the cash from a seizure that awaits its price.
     #[inline(always)]
     pub(crate) fn unbacked_asset(&self) -> Option<AssetId> {
-        if self.shared.reserves.0.is_empty() { None } else { self.find_unbacked_asset() }
+        if self.shared.reserves.0.is_empty() {
+            None
+        } else {
+            self.find_unbacked_asset(&self.account.holdings)
+        }
+    }
+
+    /// Refuses a withdrawal that would leave a position with such an asset, if it leaves these `holdings`.
+    pub(crate) fn require_backed(&self, holdings: &[Holding]) -> Result<(), Refusal> {
+        if self.shared.reserves.0.is_empty() || self.account.positions().is_empty() {
+            return Ok(());
+        }
+        let unbacked = self.find_unbacked_asset(holdings);
+        let barring =
+            unbacked.filter(|_| self.shared.version.has(Change::ShortReservesBarWithdrawals));
+        barring
+            .and_then(|asset| self.shared.listings.doubt_about(Priced::Asset { asset }))
+            .map_or(Ok(()), Err)
     }
 
     #[cold]
-    fn find_unbacked_asset(&self) -> Option<AssetId> {
-        let held = self.account.holdings.iter().filter(|it| self.is_unbacked(it));
+    fn find_unbacked_asset(&self, holdings: &[Holding]) -> Option<AssetId> {
+        let held = holdings.iter().filter(|it| self.is_unbacked(it));
         let sold = (self.provisional_sales())
             .filter(|(asset, it)| self.shared.listings[*asset].lacks_backing(it.raised, it.units));
         held.map(|it| it.asset).chain(sold.map(|(asset, _)| asset)).next()
@@ -88,7 +106,7 @@ impl AccountRef<'_> {
         asset.lacks_backing(asset.credit(units), units)
     }
 
-    /// Whether a withdrawal that leaves `holding` makes its units count as added.
+    /// Whether the units of `holding` may back no withdrawal.
     pub(crate) fn loses_whole_price(&self, holding: &Holding) -> bool {
         !self.shared.reserves.0.is_empty()
             && !self.account.positions().is_empty()
@@ -97,7 +115,8 @@ impl AccountRef<'_> {
 }
 
 impl Changing<'_> {
-    /// Must follow each release, and come with each payout or transfer.
+    /// Version 6 allowed such a withdrawal, and then counted those locks as [added](crate::collateral::falls).
+    /// This must follow each release, and come with each payout or transfer.
     pub(crate) fn give_up_whole_prices(&mut self) {
         let (holdings, owner) = (self.account.holdings.iter(), self.account.key);
         let unbacked = holdings.filter(|it| self.read().loses_whole_price(it));

@@ -2,13 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Event, Hash, SeizureReason, Span, Stamp, Usd};
+use wire::{Change, Event, Hash, SeizureReason, Span, Stamp, Usd};
 
 use crate::Venue;
 use crate::budget::Budget;
 use crate::funding::Sampling;
 use crate::scopes::Custody;
 use crate::state::account::AccountId;
+use crate::state::pricing::Pricing;
 
 /// How often a round of samples cancels the orders that could not fill.
 const SAMPLE_INTERVAL: Span = Span::seconds(5);
@@ -91,12 +92,17 @@ impl Venue {
         }
     }
 
-    /// A round can seize nothing without both the marks and the collateral's prices.
+    /// A round can seize nothing without both the marks and the collateral's prices. A short reserve may last
+    /// for days, so funding does not wait for it.
     fn has_prices_to_settle(&self) -> bool {
+        let is_priced = |it: &Pricing| {
+            !it.in_doubt()
+                || !it.is_unsure() && self.shared.version.has(Change::ShortReservesSettle)
+        };
         let mut markets =
             self.shared.listings.markets.iter().filter(|it| it.takes_reports()).peekable();
         (markets.peek().is_none() || markets.any(|it| !it.pricing.in_doubt()))
-            && self.shared.listings.assets.iter().any(|it| !it.pricing.in_doubt())
+            && self.shared.listings.assets.iter().any(|it| is_priced(&it.pricing))
     }
 }
 

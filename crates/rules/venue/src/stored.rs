@@ -21,7 +21,11 @@ impl BorshSerialize for Venue {
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
-        traders.queues.first_round_ended.serialize(writer)
+        traders.queues.first_round_ended.serialize(writer)?;
+        if shared.version >= Version::V7 {
+            (shared.links.retired_uppers(), &traders.claims.rare.unreported).serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -46,6 +50,10 @@ impl BorshDeserialize for Venue {
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
         venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
+        if version >= Version::V7 {
+            venue.shared.links.load_retired_uppers(Vec::deserialize_reader(reader)?);
+            venue.traders.claims.rare.unreported = BorshDeserialize::deserialize_reader(reader)?;
+        }
         Ok(venue)
     }
 }

@@ -68,6 +68,7 @@ impl Rules for Venue {
         let reported = self.set_prices(context, inbox, commands, elapsed);
         let rechecked = self.find_breaches(context, before != self.conditions(), elapsed);
         self.take_proofs(context, inbox);
+        self.debug_assert_derived();
         let outcomes = self.with_chores(context, |it, context| {
             it.judge_accounts(context);
             it.bear_losses(context, rechecked);
@@ -76,6 +77,7 @@ impl Rules for Venue {
             it.tidy_up(context);
             outcomes
         });
+        self.debug_assert_derived();
         self.treasury.unreturned.end_block(context);
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
@@ -417,6 +419,7 @@ impl Venue {
                 let is_current = self.require_current(context, command);
                 all[place].outcome =
                     Some(is_current.and_then(|()| self.operate(context, operation)));
+                self.debug_assert_derived();
                 start = place + 1;
             }
         }

@@ -33,6 +33,26 @@ macro_rules! changes {
 changes! {
     // The venue.
     V7 {
+        /// The venue's intervals and its least order have upper bounds.
+        TermsHaveUpperBounds,
+        /// Units that were locked in a doubt count in full as soon as an operators' change ends it.
+        OperationsEndFalls,
+        /// A repair settles the held units whose seizures their ledger has forgotten.
+        RepairsSettleLostHolds,
+        /// A retirement lapses every claim, and leaves each lien its own end.
+        RetiredLiensKeepTheirEnds,
+        /// Nothing is withdrawn from behind a position that liquidation would let rest on a reserve's missing share.
+        ShortReservesBarWithdrawals,
+        /// A short reserve holds up no settlement.
+        ShortReservesSettle,
+        /// Units that were locked since their asset's last report pay no debt until the next.
+        NewUnitsAwaitAReport,
+        /// A lapsed claim stays in its overtime while positions would otherwise rest on a dark link.
+        DarkClaimsFreeNoLien,
+        /// No debt waits in a run of breaches if paying it could cure the breach.
+        DebtsThatCureArePaid,
+        /// A reopened market waits for one that was halted with it and returns suspect.
+        ReopenedMarketsWait,
     }
 
     // The collateral ledger and its gate.

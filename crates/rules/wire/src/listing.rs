@@ -8,6 +8,13 @@ pub const MARKETS_MAX: usize = 1_024;
 /// The most assets in a deployment.
 pub const ASSETS_MAX: usize = 1_024;
 
+/// The most that `price_age_max` may be. An older price is no guide to margin.
+const PRICE_AGE_LIMIT: Span = Span::hours(24);
+/// The most that `settlement_interval` may be, which is as long as a lien can last.
+const SETTLEMENT_LIMIT: Span = LIEN_LIFE_MAX;
+/// The most that `order_value_min` may be.
+const ORDER_VALUE_LIMIT: Usd = Usd::whole(1_000_000);
+
 /// A perpetual market's terms.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -180,6 +187,22 @@ impl Asset {
 }
 
 impl VenueTerms {
+    /// Checks new terms under the rules of `version`.
+    pub fn check_for(&self, version: Version) -> Result<(), Refusal> {
+        self.check()?;
+        if !version.has(Change::TermsHaveUpperBounds) {
+            return Ok(());
+        }
+        let within = |holds, name, limit: &dyn std::fmt::Display| {
+            Refusal::unless(holds, format_args!("{name} must be at most {limit}"))
+        };
+        within(self.price_age_max <= PRICE_AGE_LIMIT, "price_age_max", &PRICE_AGE_LIMIT)?;
+        let interval = self.settlement_interval;
+        within(interval <= SETTLEMENT_LIMIT, "settlement_interval", &SETTLEMENT_LIMIT)?;
+        within(self.order_value_min <= ORDER_VALUE_LIMIT, "order_value_min", &ORDER_VALUE_LIMIT)
+    }
+
+    /// What every version requires. Terms that an earlier one accepted stay in force.
     pub fn check(&self) -> Result<(), Refusal> {
         Refusal::unless(
             (1..=15).contains(&self.reporters.len()),

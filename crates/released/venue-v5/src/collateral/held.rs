@@ -181,6 +181,13 @@ impl Custody<'_> {
         }
     }
 
+    /// Settles every seizure in the pools of `assets`, whatever it waits for.
+    pub fn settle_all_held(&mut self, context: &mut Context, assets: &[AssetId]) {
+        for held in Vec::from_iter(assets.iter().flat_map(|it| self.treasury[*it].held.pooled())) {
+            self.settle_held(context, held);
+        }
+    }
+
     fn settle_held(&mut self, context: &mut Context, held: HeldSeizure) {
         let HeldSeizure { id: seizure, account, asset, amount, paid, raised } = held;
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);

@@ -22,12 +22,17 @@ impl Venue {
         ledger: LedgerId,
         stated: Stated,
         height: Height,
+        later: &[(LedgerId, Message)],
     ) {
         self.confirm_stated_seizures(context, ledger, &stated);
-        let judge = |it: &mut Self, context: &mut Context| {
-            it.judge_statement(context, ledger, &stated, height)
-        };
         let has_held = self.treasury.assets.iter().any(|it| it.held.has_pooled());
+        let uncovered = match has_held {
+            true => self.uncovered_pools(context, ledger, &stated, height, later),
+            false => vec![],
+        };
+        let judge = |it: &mut Self, context: &mut Context| {
+            it.judge_statement(context, ledger, &stated, height, &uncovered)
+        };
         // A statement that is refused must settle no held units.
         let tried = (has_held && self.shared.has(Change::RepairKeepsValues))
             .then(|| table::trial(self, Self::tables, |it| judge(it, &mut context.clone())));
@@ -44,13 +49,48 @@ impl Venue {
                 comparison.expired.iter().map(|it| self.traders.accounts[it.0.account].key);
             let accounts = differences.iter().map(|it| it.account).chain(expired).collect();
             self.custody().record_shortfalls(context, ledger, accounts, |custody, context| {
-                custody.apply_statement(context, ledger, stated, &comparison)
+                custody.apply_statement(context, ledger, stated, &comparison);
+                custody.settle_all_held(context, &uncovered);
             });
         } else {
             context.refuse_statement(ledger);
             self.shared.links.forget_proven(ledger);
         }
         self.treasury.repairs.of(ledger).last = Some(Arc::new((statement, comparison.differences)));
+    }
+
+    /// The pools that a statement would leave with less than they hold for owners, even after the next
+    /// deposit among the block's `later` messages. Released programs stopped at such a block.
+    fn uncovered_pools(
+        &mut self,
+        context: &Context,
+        ledger: LedgerId,
+        stated: &Stated,
+        height: Height,
+        later: &[(LedgerId, Message)],
+    ) -> Vec<AssetId> {
+        table::trial(self, Self::tables, |it| {
+            let context = &mut context.clone();
+            let (statement, comparison) = it.judge_statement(context, ledger, stated, height, &[]);
+            if !statement.applied {
+                return vec![];
+            }
+            it.custody().apply_statement(context, ledger, stated.clone(), &comparison);
+            let is_uncovered = |id: &AssetId| {
+                let totals = &it.treasury[*id];
+                let deposit = later.iter().find_map(|it| match *it {
+                    (source, Message::PoolFunded { asset, amount })
+                        if (source, asset) == (ledger, *id) =>
+                    {
+                        Some(amount.min(totals.room()))
+                    }
+                    _ => None,
+                });
+                totals.pool + deposit.unwrap_or_default()
+                    < totals.held.pooled().map(|it| it.amount).sum()
+            };
+            comparison.pools.iter().map(|(asset, ..)| *asset).filter(is_uncovered).collect()
+        })
     }
 
     /// A restored venue may have forgotten the results of seizures that are in flight in its backup. Those
@@ -96,9 +136,11 @@ impl Venue {
         ledger: LedgerId,
         stated: &Stated,
         height: Height,
+        uncovered: &[AssetId],
     ) -> (Statement, Comparison) {
         let first_event = context.events.len();
         self.custody().settle_held_units_on(context, ledger);
+        self.custody().settle_all_held(context, uncovered);
         self.note_returns(&context.events[first_event..]);
         self.do_chores();
         let peer = context.peer(ledger).expect("a linked ledger");

@@ -201,6 +201,7 @@ impl Venue {
         context: &mut Context,
         source: LedgerId,
         message: &Message,
+        later: &[(LedgerId, Message)],
     ) -> bool {
         let books = self.treasury.repairs.of(source);
         match (message, &mut books.arriving) {
@@ -233,7 +234,7 @@ impl Venue {
             (&Message::StatementEnd { height }, Some(stated)) => {
                 let stated = std::mem::take(stated);
                 if context.peer(source).is_some_and(|it| it.state == LinkState::Restating) {
-                    self.end_statement(context, source, stated, height);
+                    self.end_statement(context, source, stated, height, later);
                     self.treasury.repairs.note_applied_epochs(context);
                 }
             }

@@ -15,7 +15,7 @@ use super::pricing::Pricing;
 
 /// The longest that a live feed takes to have a jump accepted: a report, the hold, and another report.
 fn time_to_accept_a_jump(age_max: Span) -> Span {
-    Span(HOLD.0 + 2 * age_max.0)
+    Span(age_max.0.saturating_mul(2).saturating_add(HOLD.0))
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

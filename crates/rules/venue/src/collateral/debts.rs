@@ -56,6 +56,10 @@ impl Custody<'_> {
 
         let mut plan = Plan::new(paying, SeizureReason::Chosen);
         account.add_to_plan(&mut plan, place, amount);
+        if plan.seizures.is_empty() {
+            // No report has vouched for its units.
+            return Err(Refusal::PricesStale);
+        }
         account.check_owners_plan(&plan)?;
         self.issue_seizures(context, place.account, &mut plan);
         let (_, seizure) = plan.seizures[0];

@@ -29,7 +29,7 @@ impl AssetState {
     }
 
     /// Whether its price is in doubt, or a pause keeps a lower one out of force.
-    fn may_have_fallen(&self) -> bool {
+    pub fn may_have_fallen(&self) -> bool {
         self.pricing.in_doubt() || self.pricing.accepted_low() < self.pricing.price
     }
 }

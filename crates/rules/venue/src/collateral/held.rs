@@ -179,7 +179,7 @@ impl Custody<'_> {
         }
     }
 
-    fn settle_held(&mut self, context: &mut Context, held: HeldSeizure) {
+    pub(crate) fn settle_held(&mut self, context: &mut Context, held: HeldSeizure) {
         let HeldSeizure { id: seizure, account, asset, amount, paid, raised } = held;
         let (listed, totals) = (&self.shared.listings[asset], &mut self.treasury[asset]);
         totals.held.remove(seizure);

@@ -134,6 +134,7 @@ impl Changing<'_> {
         let claim = self.shared.claim_view(place, total);
         if amount > moved {
             self.note_lock_after_fall(place, moved);
+            self.note_unreported_lock(asset, amount - moved);
         }
         if amount > Amount::ZERO {
             treasury.post(asset, Entry::Locked { lien, amount });

@@ -21,3 +21,4 @@ mod sealing;
 pub(crate) mod seizure;
 pub(crate) mod stages;
 pub(crate) mod supply;
+mod unreported;

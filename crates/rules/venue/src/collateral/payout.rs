@@ -245,6 +245,7 @@ impl Staged<'_> {
             return Err(doubt.unwrap_or(Refusal::CashShort { needed: value, available }));
         }
         let after = self.backing_left(treasury, &self.account.holdings, cash - value, engaged);
-        self.cover(treasury, &after, self.withdrawal_margin(&standing.exposure)).map(drop)
+        self.cover(treasury, &after, self.withdrawal_margin(&standing.exposure))?;
+        self.require_backed(&self.account.holdings)
     }
 }

@@ -50,15 +50,17 @@ impl Venue {
         let mut batch = Batch::default();
         batch.messages.reserve(inbox.len());
         batch.liens.reserve(inbox.len().min(LIENS_RESERVED_MAX));
+        let mut later = inbox;
         for messages in inbox.chunks(WARM_BATCH) {
             self.traders.warm_routes(messages);
             for (source, message) in messages {
+                later = &later[1..];
                 if self.treasury.repairs.awaits_statement(*source)
                     || !self.custody().route(context, &mut batch, *source, message)
                 {
                     self.custody().apply(context, &mut batch);
                     self.do_chores();
-                    if !self.collect_statement(context, *source, message) {
+                    if !self.collect_statement(context, *source, message, later) {
                         self.custody().receive(context, *source, message);
                     }
                 }

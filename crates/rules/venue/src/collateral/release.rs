@@ -76,6 +76,9 @@ impl Custody<'_> {
         let standing = self.account_mut(id).current_standing();
         let owed = standing.sure_debt();
         check_limit(owed, seize_max)?;
+        if self.account(id).awaits_report_to_pay() {
+            return Err(Refusal::PricesStale);
+        }
         if standing.exposure.net_cash(self.traders.accounts[id].cash) > Usd::ZERO {
             self.reckon();
         }
@@ -180,6 +183,7 @@ impl AccountRef<'_> {
         self.shared.retally(&mut holdings, place, Tally::default(), Tally::claim(amount));
         let backing = self.backing_left(treasury, &holdings, cash, engaged);
         self.cover(treasury, &backing, required)?;
+        self.require_backed(&holdings)?;
         self.shared.without_dust(place, wanted, amount, left)
     }
 

@@ -235,7 +235,11 @@ impl Treasury {
         };
         let owner = traders.accounts.find(&request.owner).map(|id| traders.account(shared, id));
         !shared.permits().release
-            || owner.is_some_and(|it| awaits_price(it) || it.briefly_stale_link(self).is_some())
+            || owner.is_some_and(|it| {
+                awaits_price(it)
+                    || it.awaits_report_to_pay()
+                    || it.briefly_stale_link(self).is_some()
+            })
     }
 }
 

@@ -64,7 +64,7 @@ impl Plan {
         self.owed <= Usd::ZERO
     }
 
-    fn units_of(&self, asset: AssetId) -> Amount {
+    pub(super) fn units_of(&self, asset: AssetId) -> Amount {
         self.seizures.iter().filter(|(_, it)| it.asset == asset).map(|(_, it)| it.amount).sum()
     }
 }
@@ -163,11 +163,12 @@ impl AccountRef<'_> {
             true => Height(links.ending_below(staging).0 - 1),
         };
         let unexpired = links.first_seizable(ledger);
-        Some([sure.max(unexpired)..=end, unexpired..=Height(sure.0 - 1)])
+        Some([sure.max(unexpired)..=end, unexpired..=end.min(Height(sure.0 - 1))])
     }
 
     fn priority(&self, place: Place) -> Priority {
-        let upper = self.shared.links.estimate(place.ledger).unwrap_or_default();
+        // A retired ledger's bound puts its liens first.
+        let upper = self.shared.links.bound(place.ledger).upper.unwrap_or_default().estimate();
         let end = self.shared.links.overtimes.of(place.ledger).end(place.expiry);
         let life = i128::from(end.0) - i128::from(upper.0);
         let price_in_doubt = self.shared.listings[place.asset].pricing.in_doubt();
@@ -191,6 +192,10 @@ impl AccountRef<'_> {
         let Plan { reason, mut owed, .. } = *plan;
         let (asset, lien) = (place.asset, place.lien());
         let listed = &self.shared.listings[asset];
+        match self.reported_units_left(plan, place) {
+            Some(Amount::ZERO) => return Amount::ZERO,
+            left => most = most.min(left.unwrap_or(most)),
+        }
         let mut is_fallen = false;
         if let Some(held) = self.before_fall(listed) {
             match held - held.min(plan.units_of(asset)) {

@@ -136,6 +136,7 @@ impl AccountRef<'_> {
         let sound = match self.account.positions().is_empty() {
             _ if standing.balance < standing.provisional => false,
             true => standing.equity() >= Usd::ZERO,
+            false if self.keeps_lapsed_for_dark_links(standing) => false,
             false => !standing.is_unsure() || standing.worse_gap() <= Usd::ZERO,
         };
         // If such a seizure turns out to be late, the debt comes back.

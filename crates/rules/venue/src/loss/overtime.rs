@@ -1,12 +1,12 @@
 //! How much of a lapsed claim stays past its owner's expiry.
 //!
-//! While a price is in doubt or a seizure is unconfirmed, lapsed claims wait in their liens' overtime, and
+//! While a price is in doubt, a seizure is unconfirmed or a link is dark, lapsed claims wait in their liens' overtime, and
 //! none is sold. But a small doubt must not keep a large lien. So as a lien nears its expiry, the venue keeps
 //! what would cover the worst outcome, and drops the rest.
 
 use std::ops::Range;
 
-use wire::{Amount, Height, Usd};
+use wire::{Amount, Change, Height, Usd};
 
 use crate::CLAIM_VALUE_MIN;
 use crate::math::amount_ceil;
@@ -28,12 +28,32 @@ impl AccountRef<'_> {
         holdings().next()?;
         let unconfirmed: Usd = self.account.holdings.iter().map(|it| self.doubtful_cash(it)).sum();
         let owed = standing.provisional - standing.balance;
-        let needed = standing.worst_gap().max(owed).max(CLAIM_VALUE_MIN) + unconfirmed;
+        let gap = standing.worst_gap() + self.credit_in_the_dark();
+        let needed = gap.max(owed).max(CLAIM_VALUE_MIN) + unconfirmed;
         let spare = holdings().map(|it| self.cover_in_overtime(it)).sum::<Usd>() - needed;
         if spare < Usd::ZERO {
             return None;
         }
         holdings().filter(|it| self.may_send_home(it)).find_map(|it| self.spare_of(it, spare))
+    }
+
+    /// Whether its positions would rest on a dark link without lapsed claims that have overtime left.
+    pub(super) fn keeps_lapsed_for_dark_links(&self, standing: &Standing) -> bool {
+        let has_time = |it: &Holding| self.can_wait(it) && it.lapsed() > self.ending_claims(it);
+        let dark = self.credit_in_the_dark();
+        dark > Usd::ZERO
+            && standing.worse_gap() + dark > Usd::ZERO
+            && self.account.holdings.iter().any(has_time)
+    }
+
+    /// The credit behind its positions that no seizure can reach for now. Like a release, a drop counts none.
+    fn credit_in_the_dark(&self) -> Usd {
+        let dark = self.account.holdings.iter().filter(|it| self.link(it).is_dark());
+        let credit = dark.map(|it| self.credit_of(it).worst).sum();
+        let counts = credit > Usd::ZERO
+            && !self.account.positions().is_empty()
+            && self.shared.version.has(Change::DarkClaimsFreeNoLien);
+        if counts { credit } else { Usd::ZERO }
     }
 
     /// Whether `holding` may have lapsed claims in overtime, on a link that could collect them.

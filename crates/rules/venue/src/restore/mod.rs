@@ -5,6 +5,7 @@
 //! leaves is in `shortfalls`. `unreturned` counts what the venue has let go while a link was frozen.
 
 mod comparison;
+mod lost_holds;
 mod restate;
 pub(crate) mod shortfalls;
 pub(crate) mod statement;

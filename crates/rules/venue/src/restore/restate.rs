@@ -10,6 +10,7 @@ use wire::{
 };
 
 use super::comparison::{Comparison, Cut};
+use super::lost_holds::LostHolds;
 use super::statement::{Stated, StatedLien};
 use crate::Venue;
 use crate::collateral::inbox::Addition;
@@ -22,17 +23,32 @@ impl Venue {
         ledger: LedgerId,
         stated: Stated,
         height: Height,
+        later: &[(LedgerId, Message)],
     ) {
         self.confirm_stated_seizures(context, ledger, &stated);
-        let judge = |it: &mut Self, context: &mut Context| {
-            it.judge_statement(context, ledger, &stated, height)
+        let judge = |it: &mut Self, context: &mut Context, lost: &LostHolds| {
+            it.judge_statement(context, ledger, &stated, height, lost)
         };
-        let has_held = self.treasury.assets.iter().any(|it| it.held.has_pooled());
-        // A statement that is refused must settle no held units.
-        let tried = has_held
-            .then(|| table::trial(self, Self::tables, |it| judge(it, &mut context.clone())));
-        let refused = tried.filter(|(statement, _)| !statement.applied);
-        let (statement, comparison) = refused.unwrap_or_else(|| judge(self, context));
+        let (mut lost, mut refused) = (self.custody().forgotten_holds(ledger, &stated), None);
+        // A statement that is refused must settle no held units, and one that is applied must leave none
+        // uncovered. A second trial finds none, since it has settled all that such a pool held.
+        while self.treasury.assets.iter().any(|it| it.held.has_pooled()) {
+            let mut uncovered = table::trial(self, Self::tables, |it| {
+                let context = &mut context.clone();
+                let (statement, comparison) = judge(it, context, &lost);
+                if !statement.applied {
+                    refused = Some((statement, comparison));
+                    return LostHolds::new();
+                }
+                it.custody().apply_statement(context, ledger, stated.clone(), &comparison);
+                it.custody().uncovered_holds(ledger, &comparison, later)
+            });
+            if uncovered.is_subset(&lost) {
+                break;
+            }
+            lost.append(&mut uncovered);
+        }
+        let (statement, comparison) = refused.unwrap_or_else(|| judge(self, context, &lost));
         let differences = &comparison.differences;
         context.emit(Event::Restated { ledger, statement });
         let events = differences.iter().map(|&difference| Event::Difference { ledger, difference });
@@ -44,7 +60,9 @@ impl Venue {
                 comparison.expired.iter().map(|it| self.traders.accounts[it.0.account].key);
             let accounts = differences.iter().map(|it| it.account).chain(expired).collect();
             self.custody().record_shortfalls(context, ledger, accounts, |custody, context| {
-                custody.apply_statement(context, ledger, stated, &comparison)
+                custody.apply_statement(context, ledger, stated, &comparison);
+                // A hold that this reverses leaves its share of the units that paid.
+                custody.settle_lost_holds(context, &lost);
             });
         } else {
             context.refuse_statement(ledger);
@@ -96,9 +114,11 @@ impl Venue {
         ledger: LedgerId,
         stated: &Stated,
         height: Height,
+        lost: &LostHolds,
     ) -> (Statement, Comparison) {
         let first_event = context.events.len();
         self.custody().settle_held_units_on(context, ledger);
+        self.custody().settle_lost_holds(context, lost);
         self.note_returns(&context.events[first_event..]);
         self.do_chores();
         let peer = context.peer(ledger).expect("a linked ledger");

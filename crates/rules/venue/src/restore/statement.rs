@@ -195,11 +195,13 @@ impl Venue {
     }
 
     /// Takes a message that concerns a repair or the link's overtime, or arrives during a repair, and says whether it did.
+    /// `later` has the block's messages that follow it.
     pub(crate) fn collect_statement(
         &mut self,
         context: &mut Context,
         source: LedgerId,
         message: &Message,
+        later: &[(LedgerId, Message)],
     ) -> bool {
         let (books, overtimes) =
             (self.treasury.repairs.of(source), &mut self.shared.links.overtimes);
@@ -236,7 +238,7 @@ impl Venue {
                 let stated = std::mem::take(stated);
                 overtimes.end_statement(source);
                 if context.peer(source).is_some_and(|it| it.state == LinkState::Restating) {
-                    self.end_statement(context, source, stated, height);
+                    self.end_statement(context, source, stated, height, later);
                     self.treasury.repairs.note_applied_epochs(context);
                 }
             }

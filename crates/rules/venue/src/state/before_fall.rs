@@ -6,7 +6,7 @@ use wire::{Amount, AssetId, Key};
 use super::collections::Sorted;
 
 /// The owners who have locked more while the price was in doubt, or a pause kept a lower one out of force.
-/// One who has withdrawn under a [short reserve](crate::reserves) is here with no units.
+/// One who withdrew under a [short reserve](crate::reserves) in version 6 is here with no units.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BeforeFalls(Sorted<(AssetId, Key), Amount>);
 

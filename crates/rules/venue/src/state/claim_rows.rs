@@ -14,6 +14,7 @@ use super::holding::Tally;
 use super::provisional::Provisional;
 use super::stripes::Stripe;
 use super::sums::Sums;
+use super::unreported::Unreported;
 
 /// Most accounts have no more claims than this.
 pub(super) const CLAIMS_IN_ROW: usize = 3;
@@ -41,6 +42,9 @@ pub(crate) struct Rare {
     pub(super) sums: Sums,
     #[borsh(skip)]
     pub provisional: Provisional,
+    /// [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub unreported: Unreported,
 }
 
 /// A change to one account's part of [`Rare`].
@@ -49,6 +53,7 @@ pub(crate) enum Amendment {
     Sum { place: Place, added: Tally, removed: Tally },
     LockAfterFall { asset: AssetId, owner: Key, units: Amount, may_lower: bool },
     SeizureAfterFall { asset: AssetId, owner: Key, amount: Amount },
+    Unreported { asset: AssetId, owner: Key, amount: Amount },
     AwaitPrice(HeldSeizure),
     StopAwaitingPrice(SeizureId),
 }
@@ -70,6 +75,9 @@ impl Rare {
             }
             Amendment::SeizureAfterFall { asset, owner, amount } => {
                 self.before_falls.note_seizure(asset, owner, amount);
+            }
+            Amendment::Unreported { asset, owner, amount } => {
+                self.unreported.add(asset, owner, amount)
             }
             Amendment::AwaitPrice(seizure) => self.provisional.insert(seizure),
             Amendment::StopAwaitingPrice(id) => self.provisional.remove(id),

@@ -177,6 +177,16 @@ impl Held {
         !self.pooled.by_id.is_empty()
     }
 
+    /// The seizures that have reached the pool, oldest first.
+    pub fn pooled(&self) -> impl Iterator<Item = HeldSeizure> {
+        self.pooled.by_id.values().copied()
+    }
+
+    /// The units that those hold.
+    pub fn pooled_units(&self) -> Amount {
+        self.pooled.total
+    }
+
     /// The oldest seizure in the pool whose owner has no hold in flight.
     pub fn oldest_ready(&self) -> Option<HeldSeizure> {
         self.pooled.by_id.get(&self.index.ready.first()?).copied()
@@ -206,6 +216,10 @@ impl Held {
 }
 
 impl AssetTotals {
+    pub fn covers_held(&self) -> bool {
+        self.pool >= self.held.pooled.total && self.in_flight >= self.held.in_flight.total
+    }
+
     /// The pool, without what is held for owners.
     pub fn own_pool(&self) -> Amount {
         self.pool - self.held.pooled.total

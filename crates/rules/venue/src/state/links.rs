@@ -9,7 +9,7 @@ use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{Bound, Event, Height, LedgerId, Overtime, Protocol, Refusal, Span, Stage};
+use wire::{Bound, Change, Event, Height, LedgerId, Overtime, Protocol, Refusal, Span, Stage};
 
 use super::awaited::AwaitedLinks;
 use super::overtimes::Overtimes;
@@ -26,6 +26,9 @@ const LAGS_TO_RECONNECT: u64 = 3;
 /// What an upper bound is ahead of the proven height on a link with no lag.
 const HEIGHTS_AHEAD: u64 = 2;
 
+/// A retired ledger's staging has this plus the upper bound on its height. Accounts' rows store only that sum.
+const RETIRED: u64 = 1 << 62;
+
 /// How near a lien is to its end. It is `Lapsed` from a window before its expiry and throughout its
 /// overtime, and `Overdue` once it may have ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,8 +42,23 @@ pub(crate) enum Phase {
 /// What decides the phases of one ledger's liens.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Staging {
+    /// A retirement puts it past every expiry, so that every lien is `Overdue`. Each is still ending only in its turn.
     pub upper: Option<Height>,
     pub overtime: Overtime,
+}
+
+impl Staging {
+    /// Whether every claim that has lapsed is ending.
+    pub fn lapses_are_endings(self) -> bool {
+        self.overtime.heights == 0 && self.upper < Some(Height(RETIRED))
+    }
+
+    /// The upper bound that says which liens are ending. After a power cut it is the wall clocks' estimate.
+    #[inline]
+    fn estimate(self) -> Option<Height> {
+        self.upper
+            .map(|it| if it.0 / RETIRED == 1 { Height(it.0 - RETIRED) } else { it.estimate() })
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -71,6 +89,9 @@ struct Link {
     upper_on_arrival: Option<Height>,
     /// What is left of its grace.
     grace: Span,
+    /// The upper bound that its staging has in place of a retired one. [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    retired_upper: Option<Height>,
     #[borsh(skip)]
     status: LinkStatus,
 }
@@ -126,6 +147,10 @@ impl Links {
             link.upper_on_arrival = run_on.max(bound.upper);
             link.seen = peer.seen.max(bound.proven);
             link.bound = bound;
+            link.retired_upper = (peer.upper.map(|it| Height(RETIRED).plus(it.estimate().0)))
+                .filter(|_| {
+                    bound.is_retired() && context.version.has(Change::RetiredLiensKeepTheirEnds)
+                });
         }
         let window = self.protocol.seizure_window.0;
         let run_down = |left: Span| Span(left.0.saturating_sub(elapsed.0));
@@ -317,14 +342,23 @@ impl Links {
 
     #[inline]
     pub fn staging(&self, ledger: LedgerId) -> Staging {
-        Staging { upper: self.bound(ledger).upper, overtime: self.overtimes.of(ledger) }
+        let Link { bound, retired_upper, .. } = self.link(ledger);
+        Staging { upper: retired_upper.or(bound.upper), overtime: self.overtimes.of(ledger) }
+    }
+
+    pub fn retired_uppers(&self) -> Vec<Option<Height>> {
+        self.links.iter().map(|it| it.retired_upper).collect()
+    }
+
+    pub fn load_retired_uppers(&mut self, uppers: Vec<Option<Height>>) {
+        self.links.iter_mut().zip(uppers).for_each(|(link, upper)| link.retired_upper = upper);
     }
 
     /// The least expiry of a lien that surely has over a window left before its end. The claims below it
     /// are *ending*, and can wait for nothing. Without overtime those are all that have lapsed.
-    pub fn ending_below(&self, Staging { upper, overtime }: Staging) -> Height {
-        let last = |upper: Height| overtime.ended_by(upper.estimate().plus(self.leads[1]));
-        upper.map_or(Height(0), |upper| last(upper).plus(1))
+    pub fn ending_below(&self, staging: Staging) -> Height {
+        let last = |upper: Height| staging.overtime.ended_by(upper.plus(self.leads[1]));
+        staging.estimate().map_or(Height(0), |upper| last(upper).plus(1))
     }
 
     /// For each phase but the last, the least expiry that is still in it or an earlier one. An
@@ -332,6 +366,9 @@ impl Links {
     #[inline]
     pub fn thresholds(&self, Staging { upper, overtime }: Staging) -> [Height; 3] {
         let Some(upper) = upper else { return [Height(0); 3] };
+        if upper.0 >= RETIRED {
+            return [Height::NEVER; 3];
+        }
         let [backing, expiring, lapsed] = self.leads;
         let estimate = upper.estimate();
         let ended = overtime.ended_by(estimate.plus(lapsed));
@@ -340,7 +377,7 @@ impl Links {
 
     /// The upper bound that seizures go by. After a power cut it is the wall clocks' estimate.
     pub fn estimate(&self, ledger: LedgerId) -> Option<Height> {
-        self.bound(ledger).upper.map(Height::estimate)
+        self.staging(ledger).estimate()
     }
 
     /// The phase of a lien. Without a bound it is `Backing`, though it counts nothing.

@@ -88,6 +88,7 @@ pub(crate) mod supply;
 mod toggles;
 pub(crate) mod totals;
 mod trades;
+mod unreported;
 mod volume;
 
 /// How many commands, messages or rows to fetch from memory at a time.

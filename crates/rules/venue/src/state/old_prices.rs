@@ -15,7 +15,7 @@ use super::pricing::Pricing;
 
 /// The longest that a live feed takes to have a jump accepted: a report, the hold, and another report.
 fn time_to_accept_a_jump(age_max: Span) -> Span {
-    Span(HOLD.0 + 2 * age_max.0)
+    Span(age_max.0.saturating_mul(2).saturating_add(HOLD.0))
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -48,6 +48,15 @@ impl OldPrices {
                 self.waited = self.waited.min(Span(1));
             }
         }
+    }
+
+    /// A halt holds back any median that differs. That is part of the move which the halt hid, and no earlier jump.
+    pub fn add_reopened(&mut self, of: Priced, now: Stamp) {
+        self.since.entry(of).or_insert(TurnedOld {
+            at: now,
+            was_suspect: false,
+            has_returned: false,
+        });
     }
 
     /// One that has returned suspect turns old anew, unless others are still waiting for it, or it has

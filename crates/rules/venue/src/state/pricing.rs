@@ -277,6 +277,21 @@ impl Pricing {
         status: MarketStatus,
         pause: Option<Pause>,
     ) -> bool {
+        let doubt = self.due_doubt(now, age_max, status, pause);
+        let changed = std::mem::replace(&mut self.doubt, doubt) != doubt;
+        if self.is_missing() {
+            self.guard.interrupt();
+        }
+        changed
+    }
+
+    pub fn due_doubt(
+        &self,
+        now: Stamp,
+        age_max: Span,
+        status: MarketStatus,
+        pause: Option<Pause>,
+    ) -> Option<Doubt> {
         // Reports vouch for the accepted price, and not for one that has been left behind it.
         let is_left_behind = self.is_behind()
             && match pause {
@@ -288,17 +303,12 @@ impl Pricing {
             };
         let is_old =
             self.price == Price::ZERO || !self.was_heard_within(age_max, now) || is_left_behind;
-        let doubt = match status {
+        match status {
             MarketStatus::Delisted if self.price == self.guard.accepted => None,
             MarketStatus::Delisted | MarketStatus::Halted => Some(Doubt::Halted),
             _ if is_old => Some(Doubt::Old),
             _ if let Some(reported) = self.guard.suspect() => Some(Doubt::Suspect { reported }),
             _ => self.backed.map(|backed| Doubt::ReserveShort { backed }),
-        };
-        let changed = std::mem::replace(&mut self.doubt, doubt) != doubt;
-        if self.is_missing() {
-            self.guard.interrupt();
         }
-        changed
     }
 }

@@ -76,6 +76,7 @@ impl Venue {
             let round = Round { ids, arrivals: counts.arrivals, places, kept, is_first };
             counts.arrivals += 3 * u64::from(places);
             backlogs = self.exchange().run_round(context, &round, commands, &mut backlogs);
+            self.debug_assert_derived();
             is_first = false;
         }
     }
@@ -202,6 +203,7 @@ impl Venue {
             action => self.act(context, command.signer, action),
         });
         command.steps = self.allowance.matching_steps() - before;
+        self.debug_assert_derived();
     }
 }
 

@@ -67,11 +67,11 @@ fn a_breach_after_a_quiet_minute_is_a_first_breach() {
 }
 
 #[test]
-fn only_a_first_breach_is_sure_to_be_cured_by_a_small_seizure() {
+fn a_small_debt_is_seized_in_any_breach_that_this_cures() {
     let mut desk = after_a_first_breach(FERRO, "126000");
     let mut later = desk.clone();
     later.wait(minutes(1));
-    assert_eq!([fall(&mut desk, "93.5"), fall(&mut later, "93.5")], [(0, true), (1, false)]);
+    assert_eq!([fall(&mut desk, "93.5"), fall(&mut later, "93.5")], [(1, false); 2]);
 }
 
 #[test]

@@ -79,6 +79,8 @@ pub struct Input {
 pub struct Desk {
     pub venue: Venue,
     pub deployment: Deployment,
+    /// Of the next block.
+    pub version: Version,
     /// That of the next block.
     pub now: Stamp,
     /// Whether each ledger's echoes are arriving.
@@ -132,6 +134,10 @@ impl Desk {
     }
 
     pub fn with(change: impl FnOnce(&mut Deployment)) -> Self {
+        Self::on(Version::CURRENT, change)
+    }
+
+    pub fn on(version: Version, change: impl FnOnce(&mut Deployment)) -> Self {
         let mut deployment = fixtures::deployment(4);
         deployment.assets[ALT.index()].haircut = n("0.35");
         let second = &mut deployment.assets[USD2.index()];
@@ -148,6 +154,7 @@ impl Desk {
         let peer = |ledger| Peer { ledger, ..Peer::default() };
         let mut desk = Self {
             venue: Venue::found(&deployment, LedgerId::VENUE),
+            version,
             now: START,
             fresh: vec![true; 4],
             backlogged: false,
@@ -198,7 +205,7 @@ impl Desk {
     pub fn command(&self, (signer, action): (Key, Action)) -> Command {
         let (deployment, request) = (self.deployment.id, RequestId([0; 16]));
         let (deadline, stamp) = (self.now, Stamp(self.now.0 - self.report_age.0));
-        let version = self.recording.version(Version::CURRENT);
+        let version = self.recording.version(self.version);
         let action = action.timed_for(version, Echo { term: 0, stamp }, stamp);
         Command { deployment, ledger: LedgerId::VENUE, signer, request, deadline, action }
     }
@@ -207,7 +214,7 @@ impl Desk {
         let block = BlockInfo { stamp: self.now, ..BlockInfo::default() };
         Context {
             block,
-            version: self.recording.version(Version::CURRENT),
+            version: self.recording.version(self.version),
             allowance: self.allowance,
             runner: self.runner.clone(),
             restored: self.restored,
@@ -236,7 +243,7 @@ impl Desk {
         self.now = self.now.after(after);
         let height = self.height_in(Span(0));
         // Version 2 has no such bounds.
-        let unmeasured = self.unmeasured && self.recording.version(Version::CURRENT) > Version::V2;
+        let unmeasured = self.unmeasured && self.recording.version(self.version) > Version::V2;
         for (peer, fresh) in self.peers.iter_mut().zip(&self.fresh) {
             let Bound { proven, upper, .. } = peer.bound;
             let upper = (*fresh || upper.is_some()).then_some(height.plus(2));

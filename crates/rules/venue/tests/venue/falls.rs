@@ -231,19 +231,6 @@ fn a_lock_in_a_doubt_that_has_ended_keeps_the_old_price_in_the_next() {
 }
 
 #[test]
-fn a_lock_between_two_slow_reports_backs_and_pays_at_once() {
-    let mut desk = usual();
-    let dollars = desk.lock('A', USD, "10000");
-    desk.lose('A', 1_000);
-    desk.dead_feeds = true;
-    desk.wait(Span::seconds(3));
-    let lien = desk.lock_for('A', ETH, "500", minutes(60));
-    assert_eq!(code(desk.clone().place('A', limit(Side::Buy, "5000", "100"))), "ok");
-    assert_eq!(desk.clone().release('A', dollars, Some("10000")), Ok(n("10000")));
-    assert_eq!(code(desk.run('A', Action::PayDebt { lien, value: None })), "ok");
-}
-
-#[test]
 fn a_position_that_rests_on_it_is_closed_when_the_reports_of_its_fall_stop() {
     let desk = without_eth(jump_after_a_top_up(eth_at("100")));
     assert_eq!(desk.position('A'), n("0"));

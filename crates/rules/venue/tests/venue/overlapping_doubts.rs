@@ -253,6 +253,20 @@ fn a_price_that_returns_suspect_closes_no_leg_of_a_hedge() {
 }
 
 #[test]
+fn markets_that_reopen_together_close_no_leg_of_a_hedge() {
+    let mut desk = usual().with_long(USD, "3300", "100", DAY);
+    desk.cross_in(SOL, 'B', 'A', "100");
+    desk.operate(Operation::HaltAll).unwrap();
+    desk.report_marks(&["55", "45"]);
+    desk.wait(Span::seconds(12));
+    let open = |market| MarketChange::Status { market, status: MarketStatus::Open };
+    desk.operate(Operation::SetMarkets { changes: [BTC, SOL].map(open).into() }).unwrap();
+    desk.wait(Span::seconds(64));
+    assert_eq!(desk.account('A').positions.len(), 2, "a leg was closed");
+    assert_eq!((desk.btc(), desk.margin('A').balance), ((n("55"), None), n("1000")));
+}
+
+#[test]
 fn two_legs_that_return_suspect_apart_come_into_force_together() {
     let mut desk = usual().with_long(USD, "3300", "100", DAY);
     desk.cross_in(SOL, 'B', 'A', "100");

@@ -283,3 +283,23 @@ fn a_claim_that_may_have_ended_waits_again_once_its_overtime_is_announced() {
     desk.pass(minutes(1));
     assert!(desk.margin('B').balance >= n("16000") && desk.margin('A').balance >= n("0"));
 }
+
+#[test]
+fn a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link() {
+    let mut desk = usual().with_overtime().with_long(USD, "20000", "800", minutes(50));
+    let sound = desk.account('A').claims[0].lien;
+    desk.lock('A', FERRO, "20000");
+    desk.set_link(FERRO, false);
+    desk.pass(minutes(51));
+    assert_eq!(desk.position('A'), n("800"));
+    let kept = n::<Amount>("20000") - desk.dropped(sound);
+    assert!((n("8000")..n("9100")).contains(&kept), "it keeps {kept} for a margin of 8,000");
+
+    let mut back = desk.clone();
+    back.set_link(FERRO, true);
+    back.pass(Span::seconds(2));
+    assert_eq!(back.dropped(sound), n("20000"));
+    desk.mark("95");
+    desk.pass(Span::seconds(2));
+    assert_eq!(seized(&desk), [(sound, n("4000"))]);
+}

@@ -189,34 +189,65 @@ fn no_release_leaves_a_position_on_the_missing_share() {
 }
 
 #[test]
-fn a_release_that_sound_collateral_covers_leaves_the_rest_at_the_backed_share() {
-    let (mut desk, [large, _, sound]) = long_in_a_shortage("5000");
-    let mut other = desk.clone();
-    assert_eq!(other.release('A', sound, None), Ok(n("3750")));
-    assert_eq!(other.margin('A').credit, n("21609.4"));
-
+fn a_position_on_sound_collateral_lets_only_the_release_go_that_ends_the_bar() {
+    let (mut desk, [large, small, sound]) = long_in_a_shortage("5000");
+    assert_eq!([large, sound].map(|it| code(desk.release('A', it, None))), ["price_in_doubt"; 2]);
+    back(&mut desk, "1");
+    desk.release('A', small, None).unwrap();
+    back(&mut desk, "0.1");
     assert_eq!(desk.release('A', large, None), Ok(n("200000")));
     assert_eq!(desk.release('A', sound, None), Ok(n("3750")));
-    let mut lied_to = desk.clone();
-    back(&mut lied_to, "0");
-    lied_to.wait(Span::seconds(2));
-    assert_eq!(lied_to.position('A'), n("100"), "a false report must liquidate nobody");
-    desk.venue = reload(&desk.venue);
+}
+
+#[test]
+fn a_false_report_liquidates_nobody_who_has_tried_to_withdraw() {
+    for share in ["0.1", "0.99"] {
+        let (mut desk, [_, _, sound]) = long_in_a_shortage("5000");
+        back(&mut desk, share);
+        _ = desk.release('A', sound, None);
+        desk.report_marks(&["91"]);
+        back(&mut desk, "0");
+        desk.wait(minutes(5));
+        assert_eq!(desk.position('A'), n("100"), "liquidated on the signers' word");
+    }
+}
+
+/// A limit: the venue's blocks are those of a false report, which must liquidate nobody.
+#[test]
+#[should_panic = "its loss rests on the missing share"]
+fn a_position_from_before_a_shortage_is_closed_within_the_backed_share() {
+    let mut desk = usual().with_long(USD, "10300", "1000", DAY);
+    back(&mut desk, "0.1");
     assert_closed_within_backing(desk);
 }
 
-/// A known issue: the withdrawal gave up the whole price, and the fall makes the position rest on those locks.
 #[test]
-#[should_panic = "liquidated on the signers' word"]
-fn a_false_report_liquidates_nobody_who_has_withdrawn() {
-    let (mut desk, [_, _, sound]) = long_in_a_shortage("5000");
-    desk.release('A', sound, None).unwrap();
-    desk.report_marks(&["91"]);
-    desk.wait(Span::seconds(2));
-    assert_eq!(desk.position('A'), n("100"));
-    back(&mut desk, "0");
-    desk.wait(Span::seconds(5));
-    assert_eq!(desk.position('A'), n("100"), "liquidated on the signers' word");
+fn operators_who_raise_the_haircut_close_a_position_from_before_within_the_backed_share() {
+    let mut desk = usual().with_long(USD, "103000", "1000", DAY);
+    back(&mut desk, "0.1");
+    let (haircut, conversion_fee) = (n("0.902"), n("0.9"));
+    let asset = Asset { haircut, conversion_fee, ..desk.deployment.assets[USD.index()].clone() };
+    desk.operate(Operation::SetAsset { asset }).unwrap();
+    for mark in (60..100).rev() {
+        desk.report_marks(&[&mark.to_string()]);
+        desk.finish_work();
+    }
+    assert_eq!(desk.position('A'), n("0"));
+    assert!(-desk.margin('A').balance <= n("10300"));
+}
+
+#[test]
+fn funding_is_paid_while_every_asset_is_short() {
+    let mut desk = usual_with(1, |it| it.venue.settlement_interval = Span::seconds(10));
+    for asset in [USD, ETH, FERRO, QUILL] {
+        desk.inbox.push((ledger_of(asset), Message::Reserve { asset, backed: n("0.9999") }));
+    }
+    let is_funding = |it: &Event| matches!(it, Event::Funding { .. });
+    let paid = (0..35).filter(|_| {
+        desk.wait(Span::seconds(1));
+        desk.events.iter().any(is_funding)
+    });
+    assert_eq!(paid.count(), 3);
 }
 
 #[test]
@@ -231,19 +262,17 @@ fn no_payout_or_transfer_leaves_a_position_on_the_missing_share() {
     desk.cross('A', 'B', "100");
     back(&mut desk, "0.1");
     desk.wait(minutes(1));
-    let payout = |value| Action::Payout { asset: FERRO, value, cut_max: Rate::ZERO };
-    let transfer = |value| Action::TransferCash { from: key('A'), to: sub, value };
-    for [all, spare] in [["9750", "8750"].map(n).map(payout), ["9750", "8750"].map(n).map(transfer)]
-    {
+    let payout = Action::Payout { asset: FERRO, value: n("1"), cut_max: Rate::ZERO };
+    for withdrawal in [payout, Action::TransferCash { from: key('A'), to: sub, value: n("1") }] {
         let mut desk = desk.clone();
-        assert_eq!(code(desk.run('A', all)), "price_in_doubt");
-        desk.run('A', spare).unwrap();
-        assert_closed_within_backing(desk);
+        assert_eq!(code(desk.run('A', withdrawal.clone())), "price_in_doubt");
+        cross_at(&mut desk, 'B', 'A', "100", "100");
+        desk.run('A', withdrawal).unwrap();
     }
 }
 
-#[test]
-fn cash_that_was_seized_at_the_whole_price_bars_new_risk_too() {
+/// `A` was long 1,000 in a halt, and its lien of a dollar that is a tenth backed has made its last seizure.
+fn after_a_last_seizure() -> Desk {
     let mut desk = usual();
     desk.join(&[('A', USD, "1"), ('B', FERRO, "10000000")]);
     desk.lock_for('A', USD, "10300", minutes(70));
@@ -253,6 +282,20 @@ fn cash_that_was_seized_at_the_whole_price_bars_new_risk_too() {
     desk.pass(minutes(72));
     desk.set_status(BTC, MarketStatus::Open);
     desk.wait(Span::seconds(2));
+    desk
+}
+
+#[test]
+fn cash_that_was_seized_at_the_whole_price_bars_withdrawals_too() {
+    let mut desk = after_a_last_seizure();
+    assert!(desk.position('A') > n("0"));
+    let sound = desk.lock('A', FERRO, "100000");
+    assert_eq!(code(desk.release('A', sound, Some("1"))), "price_in_doubt");
+}
+
+#[test]
+fn cash_that_was_seized_at_the_whole_price_bars_new_risk_too() {
+    let mut desk = after_a_last_seizure();
     let held = desk.position('A').to_string();
     cross_at(&mut desk, 'B', 'A', &held, "100");
     assert!(desk.margin('A').cash > n("9000"), "{:?}", desk.margin('A'));

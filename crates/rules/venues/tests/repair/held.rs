@@ -1,6 +1,6 @@
 //! Restores and repairs in random order, while a wrong report of a fall has Ann's units held.
 
-use fixtures::Solo;
+use fixtures::{Outside, Solo, gate_terms, key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::*;
@@ -215,4 +215,135 @@ fn units_that_are_held_at_a_liens_end_are_not_bought_if_the_venue_forgets_their_
     world.repair(NO_LIMIT);
     assert!(world.statement().0.applied);
     assert_eq!(world.cash(ANN), usd(0), "the held units were bought");
+}
+
+/// The versions that a ledger may run, and so may have stopped on.
+const RUNNING: [Version; 3] = [Version::V5, Version::V6, Version::CURRENT];
+
+/// She is worth her 15,000 units less her debt, whatever has been seized for it since.
+#[track_caller]
+fn assert_ann_is_whole(world: &mut World) {
+    (0..3).for_each(|_| world.relay());
+    assert!(world.statement().0.applied && world.is_fresh());
+    let held: Amount = world.account(ANN).held.iter().map(|it| it.amount).sum();
+    let missing = salt(15_000) - world.free(ANN) - world.locked(ANN) - held;
+    let paid = Usd(missing.wide() * world.salt_price.wide() / MICRO);
+    let loss = paid - world.cash(ANN) - usd(400);
+    assert!(loss.0.abs() < 10, "Ann is ${loss} worse off");
+    assert_eq!(world.risk().assets[0].pool, world.pool());
+}
+
+/// Her seizure has run, a further hold is in flight, and the fall is confirmed. The ledger then forgets it all.
+fn forget_a_seizure_behind_a_hold(version: Version, fund: u64) -> World {
+    let mut world = with_held_units(version);
+    if fund > 0 {
+        world.deposit(fund).unwrap();
+    }
+    let backup = world.clone();
+    world.relay();
+    world.salt_price = Price(40_000);
+    world.pass(Span::seconds(1));
+    assert_eq!(
+        (world.account(ANN).held[0].amount, world.account(ANN).seizures.len()),
+        (salt(8_600), 1)
+    );
+    let (of, price) = (Priced::Asset { asset: SALT }, world.salt_price);
+    world.operate_venue(Operation::ConfirmPrice { of, price }).unwrap();
+    world.restore_home(&backup);
+    world
+}
+
+#[test]
+fn a_repair_that_leaves_a_pool_under_its_held_units_settles_them_despite_a_hold_in_flight() {
+    for version in RUNNING {
+        let mut world = forget_a_seizure_behind_a_hold(version, 0);
+        world.repair(NO_LIMIT);
+        assert_ann_is_whole(&mut world);
+    }
+}
+
+#[test]
+fn a_repair_charges_nobody_for_held_units_that_a_large_pool_has_forgotten() {
+    let mut world = forget_a_seizure_behind_a_hold(Version::CURRENT, 50_000);
+    world.repair(NO_LIMIT);
+    assert_ann_is_whole(&mut world);
+}
+
+/// That block had a result in version 6, which must stay.
+#[test]
+fn version_6_keeps_held_units_that_a_deposit_behind_the_statement_covers() {
+    for (deposit, is_settled) in [(50_000, false), (1, true)] {
+        let mut world = forget_a_seizure_behind_a_hold(Version::V6, 0);
+        world.begin_repair(NO_LIMIT);
+        world.pass(Span::seconds(61));
+        world.home.operate(world.home.plan_reopening(&[])).unwrap();
+        world.deposit(deposit).unwrap();
+        world.events.clear();
+        world.carry_to_home();
+        world.carry_to_venue();
+        let is_either =
+            |it: &&Event| matches!(it, Event::HeldSettled { .. } | Event::Restated { .. });
+        let first = world.events.iter().find(is_either).unwrap();
+        assert_eq!(matches!(first, Event::HeldSettled { .. }), is_settled);
+    }
+}
+
+impl World {
+    fn confirm_gate(&mut self) {
+        let terms = gate_terms(&terms(1).assets[0], 1, Amount::MAX).into();
+        self.home.operate(Operation::SetGate { terms, cursor: None }).unwrap();
+    }
+
+    fn gate(&self) -> Box<GateView> {
+        let Ok(View::Gate(Some(gate))) = self.home.ledger.query(&Query::Gate) else { panic!() };
+        gate
+    }
+
+    fn attest(&mut self, report: GateReport) {
+        self.home.run(&key("signer", HOME, 0), Action::Attest { report: report.into() }).unwrap();
+    }
+
+    fn recover_gate(&mut self) {
+        self.confirm_gate();
+        let mut outside = Outside::default();
+        while let Some(report) = outside.report(&self.gate(), GATE_ITEMS_MAX) {
+            self.attest(report);
+            self.gate().slots.iter().for_each(|slot| outside.approve(slot));
+            while outside.use_slot(0, true) {}
+        }
+    }
+
+    /// Its signer says that the outside holds a tenth of what is owed.
+    fn report_a_short_reserve(&mut self) {
+        let reserves = vec![GateReserve { asset: SALT, held: salt(13_000), payable: None }];
+        self.attest(GateReport { reserves, ..self.gate().next_report() });
+    }
+}
+
+#[test]
+fn a_repair_that_leaves_a_pool_under_its_held_units_settles_them_despite_a_short_reserve() {
+    for version in [Version::V6, Version::CURRENT] {
+        let mut deployment = terms(1);
+        deployment.venue.settlement_interval = Span::hours(1);
+        let (mut venue, mut home) =
+            (Solo::found(&deployment, VENUE), Solo::found(&deployment, HOME));
+        (venue.version, home.version) = (version, version);
+        let mut world = World::funded(venue, home);
+        world.lock(ANN, 9_000, Span::seconds(50 * 60)).unwrap();
+        world.relay();
+        world.release(ANN, ANNS, 5_000).unwrap();
+        world.ann_loses();
+        world.confirm_gate();
+        world.report_a_short_reserve();
+        let backup = world.clone();
+        while world.account(ANN).held.is_empty() {
+            world.pass(Span::seconds(1));
+            world.relay();
+        }
+        world.relay();
+        world.restore_home(&backup);
+        world.recover_gate();
+        world.repair(NO_LIMIT);
+        assert_ann_is_whole(&mut world);
+    }
 }

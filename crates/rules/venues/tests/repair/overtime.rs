@@ -159,3 +159,33 @@ fn a_lien_that_version_5_wrote_off_is_not_renewed_with_no_claim_on_it() {
     world.run_for(DAY);
     assert_eq!(world.free(ANN), salt(15_000));
 }
+
+#[test]
+fn a_retirement_during_a_doubt_sells_nothing_and_frees_no_debtor() {
+    for is_dark in [false, true] {
+        let mut world = founded(Version::CURRENT);
+        let set = |status| Operation::SetMarketStatus { market: MarketId(0), status };
+        world.ann_buys(400);
+        world.operate_venue(set(MarketStatus::Halted)).unwrap();
+        world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
+        world.relay();
+        (0..if is_dark { 10 } else { 0 }).for_each(|_| world.pass(Span::seconds(1)));
+        world.reload_venue();
+        assert_eq!((world.claimed(ANN), world.cash(ANN)), (salt(5_000), usd(0)));
+        world.mark = 89;
+        world.operate_venue(set(MarketStatus::Open)).unwrap();
+        (0..4).for_each(|_| world.relay());
+        assert!(world.cash(BOB) >= usd(4_000), "the winner has ${}", world.cash(BOB));
+        assert!(world.free(ANN) <= salt(10_600) && world.claimed(ANN) == Amount::ZERO);
+    }
+}
+
+#[test]
+fn a_retired_ledgers_lien_still_makes_its_last_seizure_before_its_own_end() {
+    let (_, mut world) = debtor_in_overtime();
+    world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
+    world.run_for(Span::hours(22));
+    assert_eq!(world.cash(ANN), usd(-400));
+    world.run_for(Span::seconds(45 * 60));
+    assert_eq!((world.cash(ANN), world.account(ANN).seizures), (usd(0), vec![]));
+}

@@ -17,7 +17,7 @@ fn any_lien(values: &mut Values, liens: Vec<(LienId, Amount)>) -> (LienId, Amoun
     if liens.is_empty() { (unknown, Amount::MAX) } else { values.pick(&liens) }
 }
 
-fn for_account(account: Key, action: Action) -> Action {
+pub fn for_account(account: Key, action: Action) -> Action {
     if account.is_sub_account() {
         Action::ActFor { account, action: action.into() }
     } else {

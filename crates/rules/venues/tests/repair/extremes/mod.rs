@@ -1,8 +1,11 @@
-//! Random commands, reports and proofs with extreme values, on a venue and two collateral ledgers.
+//! Random commands, reports and proofs with extreme values, on a venue and two collateral ledgers. One search
+//! adds the operators' changes, restores and repairs.
 //!
 //! `VENUE_SEEDS=5000 cargo test -p tidewater-venues extremes` runs more of them.
 
 mod commands;
+mod incidents;
+mod operators;
 mod values;
 
 use std::collections::BTreeSet;
@@ -14,6 +17,7 @@ use tidewater_venues::Versioned;
 use wire::*;
 
 use self::commands::Parties;
+use self::incidents::Incidents;
 use self::values::Values;
 use crate::world::{VENUE, secret};
 
@@ -32,17 +36,21 @@ struct Run {
     venue: Solo<Versioned>,
     homes: [Solo<Collateral>; 2],
     traders: [SecretKey; 3],
+    /// Two of each trader's sub-accounts, whose keys are slow to derive.
+    subs: [[Key; 2]; 3],
     /// Those of the two markets, and then of the two assets.
     prices: [Price; 4],
     /// Whether each link's relay is stopped, and whether the reporters are.
     is_stopped: [bool; 3],
+    /// With these, the operators act too.
+    incidents: Option<Incidents>,
     seen: Seen,
 }
 
 /// Commits a block, now and then also on a copy that has restarted from a snapshot.
 fn commit<R: Rules>(solo: &mut Solo<R>, mut block: Block, values: &mut Values, seen: &mut Seen) {
     block.allowance = values.pick(&[0, 3, 50, Block::ALLOWANCE_USUAL]);
-    let restarted = values.one_in(8).then(|| {
+    let restarted = values.one_in(values.restart_odds).then(|| {
         let mut twin = solo.clone();
         twin.ledger = Ledger::load(&mut &saved(&solo.ledger)[..]).unwrap();
         (twin.commit_block(block.clone()), saved(&twin.ledger))
@@ -57,12 +65,15 @@ fn commit<R: Rules>(solo: &mut Solo<R>, mut block: Block, values: &mut Values, s
     }
     seen.extend(effects.events.iter().map(|event| match event {
         Event::Trade { kind, .. } => name_of(kind),
+        Event::Operated { operation } => name_of(operation),
+        Event::Doubt { doubt: Some(doubt @ Doubt::ReserveShort { .. }), .. } => name_of(doubt),
         _ => name_of(event),
     }));
-    assert!(
-        restarted.is_none_or(|it| it == (effects, saved(&solo.ledger))),
-        "a restart changed a block"
-    );
+    if let Some((twins, state)) = restarted {
+        let place = format!("{:?} of ledger {} in {:?}", solo.now, solo.id(), block.version);
+        assert_eq!(twins, effects, "a restart changed {place}");
+        assert!(state == saved(&solo.ledger), "a restart changed the state after {place}");
+    }
 }
 
 /// What a relay carries: the true proofs, some of them after a false copy or twice.
@@ -76,8 +87,8 @@ fn carry<A: Rules, B: Rules>(from: &Solo<A>, to: &Solo<B>, values: &mut Values) 
 }
 
 impl Run {
-    fn new(version: Version, mut values: Values) -> Self {
-        let deployment = values.deployment();
+    fn new(version: Version, mut values: Values, overtime: Span) -> Self {
+        let deployment = Deployment { overtime: Some(overtime), ..values.deployment() };
         let traders = ["ann", "bob", "cat"].map(secret);
         let homes = [0, 1].map(|asset| {
             let mut home = Solo::found(&deployment, LedgerId(asset + 1));
@@ -90,18 +101,32 @@ impl Run {
         });
         let mut venue = Solo::found(&deployment, VENUE);
         venue.version = version;
+        venue.commit(vec![], vec![]);
         for asset in [0, 1].map(AssetId).into_iter().filter(|_| !values.one_in(6)) {
             venue.operate(Operation::SetSupplyCap { asset, cap: Amount::MAX }).unwrap();
         }
         let (prices, is_stopped) = ([(); 4].map(|()| values.price()), [false; 3]);
-        Self { values, deployment, venue, homes, traders, prices, is_stopped, seen: Seen::new() }
+        let (incidents, seen) = Default::default();
+        let subs = [SubAccount::numbered(u16::MAX), SubAccount::isolated(MarketId(0))];
+        let subs = traders.each_ref().map(|owner| subs.map(|it| it.key(&owner.public())));
+        Self {
+            values,
+            deployment,
+            venue,
+            homes,
+            traders,
+            subs,
+            prices,
+            is_stopped,
+            incidents,
+            seen,
+        }
     }
 
     fn parties(&mut self) -> (SecretKey, Parties) {
         let place = self.values.below(3);
         let [owner, other] = [place, (place + 1) % 3].map(|it| self.traders[it].public());
-        let subs = [SubAccount::numbered(u16::MAX), SubAccount::isolated(MarketId(0))];
-        let sub = self.values.pick(&subs).key(&owner);
+        let sub = self.values.pick(&self.subs[place]);
         let (account, relative) = if self.values.one_in(3) { (sub, owner) } else { (owner, sub) };
         let other = self.values.pick(&[other, self.traders[(place + 2) % 3].public()]);
         (self.traders[place].clone(), Parties { account, relative, other })
@@ -117,14 +142,18 @@ impl Run {
         if self.values.one_in(8) { self.values.mutated(action) } else { action }
     }
 
+    fn wait(&mut self, span: Span) {
+        self.venue.wait(span);
+        self.homes.iter_mut().for_each(|it| it.wait(span));
+    }
+
     /// Returns what the venue knows of the time that has passed.
     fn pass_time(&mut self) -> Downtime {
         let span = match self.values.below(150) {
             0 => self.values.pick(&[Span::seconds(12), Span::hours(1), LIEN_LIFE_MAX]),
             _ => Span::millis(self.values.pick(&[100, 300, 600])),
         };
-        self.venue.wait(span);
-        self.homes.iter_mut().for_each(|it| it.wait(span));
+        self.wait(span);
         for is_stopped in &mut self.is_stopped {
             *is_stopped ^= self.values.one_in(if *is_stopped { 20 } else { 150 });
         }
@@ -153,8 +182,11 @@ impl Run {
             }
         }
         for seat in 0..if self.is_stopped[2] { 1 } else { 3 } {
-            let markets = (0..2).map(MarketId).zip(self.prices);
+            let is_live =
+                |place: usize| self.incidents.as_ref().is_none_or(|it| !it.dead_feeds[place]);
+            let markets = (0..2).map(MarketId).zip(self.prices).filter(|it| is_live(it.0.index()));
             let assets = (0..2).map(AssetId).zip(self.prices.into_iter().skip(2));
+            let assets = assets.filter(|it| is_live(2 + it.0.index()));
             let is_wrong = self.values.one_in(10);
             let report = Action::TimedReport {
                 markets: markets.map(|(market, price)| MarketPrice { market, price }).collect(),
@@ -201,11 +233,13 @@ impl Run {
         }
         for (signer, action) in actions {
             let action = self.maybe_mutated(action);
-            _ = self
-                .venue
-                .ledger
-                .query(&Query::Preview { account: signer.public(), action: action.clone() });
+            self.preview(signer.public(), action.clone());
             signed.push(self.venue.sign(&signer, action));
+        }
+        if self.incidents.is_some() && self.values.one_in(4) {
+            let change = self.change_at_venue();
+            let change = if self.values.one_in(8) { self.values.mutated(change) } else { change };
+            signed.insert(self.values.below(signed.len() + 1), self.venue.sign_operation(change));
         }
         let running = self.homes.iter().zip(self.is_stopped).filter(|it| !it.1);
         let proofs = running.flat_map(|(home, _)| carry(home, &self.venue, &mut self.values));
@@ -215,6 +249,27 @@ impl Run {
         let book = Query::Book { market: MarketId(0), depth: u32::MAX };
         for query in [Query::Risk, Query::Listings, Query::Claims { from: 0 }, room, book] {
             _ = self.venue.ledger.query(&query);
+        }
+        if self.incidents.is_some() {
+            self.preview_withdrawals();
+        }
+    }
+
+    /// On the live state, as a replica answers it.
+    fn preview(&mut self, account: Key, action: Action) {
+        let ledger = &mut self.venue.ledger;
+        _ = ledger.read(&Query::Preview { account, action }).finish(ledger);
+    }
+
+    /// What anyone may ask about one account between two blocks.
+    fn preview_withdrawals(&mut self) {
+        let (signer, Parties { account, .. }) = self.parties();
+        for Claim { lien, .. } in self.account(account).claims.into_iter().take(4) {
+            for action in
+                [Action::PayDebt { lien, value: None }, Action::Release { lien, amount: None }]
+            {
+                self.preview(signer.public(), commands::for_account(account, action));
+            }
         }
     }
 
@@ -228,16 +283,22 @@ impl Run {
             let action = self.maybe_mutated(action);
             signed.push(self.homes[place].sign(&signer, action));
         }
+        if self.incidents.is_some() && self.values.one_in(40) {
+            let change = self.change_at_home(place);
+            signed.insert(self.values.below(3), self.homes[place].sign_operation(change));
+        }
         let home = &mut self.homes[place];
         let proofs = (!self.is_stopped[place]).then(|| carry(&self.venue, home, &mut self.values));
         let block = home.block(proofs.unwrap_or_default(), signed);
         commit(home, block, &mut self.values, &mut self.seen);
         let Ok(View::Supply(all)) = home.ledger.query(&Query::Supply) else { panic!() };
-        assert_eq!(all[0].minted, all[0].free + all[0].locked + all[0].pool);
+        let has_gate = self.incidents.is_some() && place == 0;
+        assert!(has_gate || all[0].minted == all[0].free + all[0].locked + all[0].pool);
     }
 
     fn blocks(&mut self, count: usize) {
         for _ in 0..count {
+            self.have_incidents();
             let downtime = self.pass_time();
             self.venue_block(downtime);
             (0..2).for_each(|place| self.home_block(place));
@@ -245,12 +306,23 @@ impl Run {
     }
 }
 
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let first = setting("VENUE_FIRST_SEED", 0);
+    first..first + setting("VENUE_SEEDS", usual)
+}
+
+#[track_caller]
+fn assert_all_seen(seen: &Seen, expected: &str) {
+    assert_eq!(Vec::from_iter(expected.split(' ').filter(|it| !seen.contains(*it))), [""; 0]);
+}
+
 /// Runs most blocks on `version`, and the rest on the newest.
 fn run_from(version: Version, values: fn(u64) -> Values) {
     let mut seen = Seen::new();
-    for seed in 0..std::env::var("VENUE_SEEDS").map_or(12, |count| count.parse().unwrap()) {
+    for seed in seeds(12) {
         println!("seed {seed}");
-        let mut run = Run::new(version, values(seed));
+        let mut run = Run::new(version, values(seed), Span(0));
         run.blocks(BLOCKS);
         run.venue.version = Version::CURRENT;
         run.blocks(BLOCKS / 8);
@@ -261,7 +333,42 @@ fn run_from(version: Version, values: fn(u64) -> Values) {
     let expected = "Transfer Lock TopUp Extend Release ReleaseWithLimits FundPool ApproveKeeper Keep ActFor \
         FundSubAccount MoveCollateral TransferCash PayDebt Payout Paid Prefer ApproveAgent DeadMansSwitch \
         Funding Bankruptcy Liquidation Lapse Takeover Deleverage SeizureSettled WriteDown Doubt";
-    assert_eq!(Vec::from_iter(expected.split(' ').filter(|it| !seen.contains(*it))), [""; 0]);
+    assert_all_seen(&seen, expected);
+}
+
+/// A stopped venue must replay its block before it can be upgraded, so this begins on each version that
+/// a ledger may still run. A short overtime lets more liens end within a history.
+fn run_with_operators(seed: u64) -> Seen {
+    println!("seed {seed}");
+    let mut values = match seed % 4 {
+        0 => Values::new(seed),
+        1 => Values::around_narrow_bounds(seed),
+        _ => Values::ordinary(seed),
+    };
+    let version =
+        values.pick(&[Version::V5, Version::V6, Version::V6, Version::CURRENT, Version::CURRENT]);
+    // Restarts would be most of its time. After an outage they change version 5's bytes, which is a known issue.
+    values.restart_odds = if version == Version::V5 { usize::MAX } else { 64 };
+    let overtime = values.pick(&[OVERTIME_USUAL, Span::seconds(2)]);
+    let mut run = Run::new(version, values, overtime);
+    run.begin_incidents();
+    run.blocks(BLOCKS);
+    run.venue.version = Version::CURRENT;
+    run.homes.iter_mut().for_each(|it| it.version = Version::CURRENT);
+    run.blocks(BLOCKS / 4);
+    run.seen
+}
+
+#[test]
+fn operators_restores_and_traders_together_stop_no_ledger() {
+    let mut histories = std::collections::BTreeMap::<String, u64>::new();
+    seeds(24).flat_map(run_with_operators).for_each(|it| *histories.entry(it).or_default() += 1);
+    println!("In how many histories each happened: {histories:?}");
+    let seen = histories.into_keys().collect();
+    let expected = "SetMarket SetAsset SetTerms SetSupplyCap SetFundCap SetFeeTiers SetMarketStatus HaltAll \
+        ConfirmPrice EndGrace Delist RetireLedger RotateKeys SetMinimumBalance SetGate SuspendLink RepairLink \
+        Reopen Restore Restated Difference ReserveShort HeldSettled PayDebt Liquidation";
+    assert_all_seen(&seen, expected);
 }
 
 #[test]

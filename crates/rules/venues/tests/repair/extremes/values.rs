@@ -11,15 +11,22 @@ pub struct Values {
     random: ChaCha8Rng,
     /// If there is one, accounts are worth about 2 to this power, and prices are ordinary.
     bound: Option<u32>,
+    /// One block in this many also runs on a copy that has restarted.
+    pub restart_odds: usize,
 }
 
 impl Values {
     pub fn new(seed: u64) -> Self {
-        Self { random: ChaCha8Rng::seed_from_u64(seed), bound: None }
+        Self { random: ChaCha8Rng::seed_from_u64(seed), bound: None, restart_odds: 8 }
     }
 
     pub fn around_narrow_bounds(seed: u64) -> Self {
         Self { bound: Some(NARROW_BOUNDS[seed as usize % NARROW_BOUNDS.len()]), ..Self::new(seed) }
+    }
+
+    /// Accounts of some ten thousand dollars.
+    pub fn ordinary(seed: u64) -> Self {
+        Self { bound: Some(NARROW_BOUNDS[0]), ..Self::new(seed) }
     }
 
     /// What each trader starts with of one asset.
@@ -101,7 +108,6 @@ impl Values {
     /// Two markets, and two collateral ledgers with an asset each.
     pub fn deployment(&mut self) -> Deployment {
         let mut deployment = fixtures::deployment(2);
-        deployment.overtime = Some(Span(0));
         deployment.protocol.seizure_window = Span::seconds(10);
         deployment.markets.push(Market::standard(MarketId(1), "SOL"));
         for market in &mut deployment.markets {
