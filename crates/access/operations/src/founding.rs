@@ -72,7 +72,7 @@ impl Charter {
         let Some(venue) = &self.venue else { return Ok(()) };
         Refusal::unless(self.assets.is_empty(), "assets live on collateral ledgers")?;
         venue.protocol.check()?;
-        venue.terms.check()?;
+        venue.terms.check_for(wire::Version::CURRENT)?;
         Refusal::unless(
             venue.terms.reporters.len() >= REPORTERS_MIN || is_rehearsal(&self.ledger),
             "a venue needs at least three price reporters, or one of them alone could set or stop \

@@ -259,7 +259,7 @@ impl Deployment {
     pub fn check(&self) -> Result<(), Refusal> {
         self.protocol.check()?;
         Refusal::unless(self.overtime() <= OVERTIME_MAX, "overtime must be at most 7days")?;
-        self.venue.check()?;
+        self.venue.check_for(self.founding_version.unwrap_or(Version::V2))?;
         Refusal::unless(
             self.founders() >= 2,
             "a deployment needs the venue and a collateral ledger",

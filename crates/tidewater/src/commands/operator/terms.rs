@@ -208,7 +208,7 @@ impl VenueChange {
             }
             Self::Terms { terms } => {
                 let terms = amend(listings.terms, &terms)?;
-                require(terms.check())?;
+                require(terms.check_for(wire::Version::CURRENT))?;
                 Operation::SetTerms { terms }
             }
             Self::FeeTiers { tiers } => {
