@@ -9,7 +9,6 @@ use client::At;
 use gateway::{Permit, Turn, Turns};
 use risk::{ACCOUNTS_USUAL, Cap, Forecast, Monitor, Nearest, Sample, Scenario, VenueCopy};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -54,26 +53,26 @@ impl RiskDesk {
 
     /// Callers wait for a copy together before they queue, so that all hear of an outage at once.
     async fn take_turn(&self, turns: &Turns, permit: &Permit) -> Result<Turn, Refusal> {
-        self.monitor.clone().copy().await.map_err(refusal_of)?;
+        self.copy().await?;
         turns.take(permit).await
     }
 
-    /// Works an answer out and encodes it, away from the threads that serve connections. `work` can
-    /// ask whether its caller still waits, and keeps the `turn` until it ends.
-    async fn ask_copy<T: Serialize>(
-        self,
-        turn: Turn,
-        work: impl FnOnce(&VenueCopy, &dyn Fn() -> bool) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<Response, Problem> {
-        let copy = self.monitor.copy().await.map_err(refusal_of)?;
-        let (answer, answered) = oneshot::channel();
-        spawn_blocking(move || {
-            let response = work(&copy, &|| !answer.is_closed()).map(|it| Json(it).into_response());
-            drop(turn);
-            answer.send(response).is_ok()
-        });
-        Ok(answered.await.map_err(Refusal::unavailable)??)
+    async fn copy(&self) -> Result<Arc<VenueCopy>, Refusal> {
+        self.monitor.clone().copy().await.map_err(refusal_of)
     }
+}
+
+/// Works an answer out and encodes it, away from the threads that serve connections. It keeps the `turn`
+/// until it ends.
+async fn respond<T: Serialize>(
+    turn: Turn,
+    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<Response, Problem> {
+    let response = spawn_blocking(move || {
+        let _turn = turn;
+        work().map(|it| Json(it).into_response())
+    });
+    Ok(response.await.map_err(Refusal::unavailable)??)
 }
 
 fn refusal_of(error: client::Error) -> Refusal {
@@ -120,7 +119,8 @@ async fn nearest(
     Params(Limit { limit }): Params<Limit>,
 ) -> Result<Response, Problem> {
     let turn = desk.take_turn(&desk.queues()?.lists, &permit).await?;
-    desk.ask_copy(turn, move |copy, _| copy.nearest(limit.unwrap_or(ACCOUNTS_USUAL))).await
+    let copy = desk.copy().await?;
+    respond(turn, move || copy.nearest(limit.unwrap_or(ACCOUNTS_USUAL))).await
 }
 
 /// Who would be liquidated, what would be seized, and what the fund would lose
@@ -140,7 +140,8 @@ async fn what_if(
             let _room_while_waiting = permit.room_to_receive(bytes).await;
             desk.take_turn(turns, &permit).await?
         };
-        desk.ask_copy(turn, move |copy, is_wanted| copy.what_if_while(&scenario, is_wanted)).await
+        let forecast = desk.copy().await?.what_if(&scenario).await;
+        respond(turn, move || forecast).await
     };
     // It may take minutes and changes nothing, so a gateway that is stopping does not wait for it.
     tokio::select! {

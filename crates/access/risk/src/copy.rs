@@ -9,19 +9,24 @@ use utoipa::ToSchema;
 use venues::Versioned;
 use wire::*;
 
-use crate::{ACCOUNTS_MAX, Forecast, Scenario, ratio, rehearsal};
+use crate::{ACCOUNTS_MAX, Forecast, Scenario, ratio, worker};
 
 pub struct VenueCopy {
-    pub(crate) deployment: Arc<Deployment>,
-    pub(crate) venue: Versioned,
-    /// Its last block, and the links as that left them.
-    pub(crate) context: Context,
-    /// The seizures that their ledgers are not known to have received.
-    pub(crate) seizing: Vec<(LedgerId, SeizureId)>,
-    /// How large it was on its way here.
-    pub(crate) bytes: usize,
+    deployment: Arc<Deployment>,
+    /// As a replica encodes it.
+    pub(crate) state: Vec<u8>,
     /// Every account that needs margin or owes, nearest a breach first.
-    ranking: OnceLock<Vec<NearBreach>>,
+    ranking: OnceLock<Result<Nearest, Refusal>>,
+}
+
+/// A copy, decoded.
+pub(crate) struct Loaded {
+    pub deployment: Arc<Deployment>,
+    pub venue: Versioned,
+    /// Its last block, and the links as that left them.
+    pub context: Context,
+    /// The seizures that their ledgers are not known to have received.
+    pub seizing: Vec<(LedgerId, SeizureId)>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -43,17 +48,34 @@ pub struct NearBreach {
 impl VenueCopy {
     /// Fetches a state that has all that was acknowledged before this call.
     pub async fn fetch(client: &client::Client) -> client::Result<Self> {
-        let (bytes, deployment) = (client.venue().state().await?, client.deployment().clone());
-        let size = bytes.len();
-        let loading = tokio::task::spawn_blocking(move || Ledger::load(&mut &bytes[..]));
-        let ledger = loading.await.expect("loading never panics").map_err(|error| {
+        let (state, deployment) = (client.venue().state().await?, client.deployment().clone());
+        Ok(Self { deployment, state, ranking: OnceLock::new() })
+    }
+
+    /// The `limit` accounts with the highest margin ratios. The first call is slow, and is for a thread
+    /// that may block.
+    pub fn nearest(&self, limit: usize) -> Result<Nearest, Refusal> {
+        Refusal::unless_within("accounts in a list", limit, ACCOUNTS_MAX)?;
+        let rank = || Ok(Loaded::read(self.deployment.clone(), &self.state)?.rank());
+        let Nearest { at, accounts } =
+            self.ranking.get_or_init(rank).as_ref().map_err(Refusal::clone)?;
+        Ok(Nearest { at: *at, accounts: accounts.iter().take(limit).copied().collect() })
+    }
+
+    /// Runs `scenario` in a [worker](crate::run_worker), which stops if the future is dropped.
+    pub async fn what_if(&self, scenario: &Scenario) -> Result<Forecast, Refusal> {
+        scenario.check()?;
+        let answer = worker::ask(&self.deployment, &self.state, scenario).await;
+        answer.map_err(|why| Refusal::unavailable(format_args!("the what-if failed: {why}")))?
+    }
+}
+
+impl Loaded {
+    pub fn read(mut deployment: Arc<Deployment>, mut state: &[u8]) -> Result<Self, Refusal> {
+        let ledger = Ledger::<Versioned>::load(&mut state).map_err(|error| {
             let advice = "the venue's state cannot be read; use the release that its replicas run";
             Refusal::invalid(format_args!("{advice} ({error})"))
         })?;
-        Ok(Self::of(deployment, ledger, size))
-    }
-
-    fn of(mut deployment: Arc<Deployment>, ledger: Ledger<Versioned>, bytes: usize) -> Self {
         Arc::make_mut(&mut deployment).add_ledgers(ledger.added());
         let lanes = ledger.links().iter().flat_map(|link| link.outbox().lane(URGENT_LANE));
         let sent = lanes.flat_map(|lane| lane.messages()).flat_map(Payload::message);
@@ -62,41 +84,20 @@ impl VenueCopy {
             _ => None,
         }));
         let (context, venue) = ledger.into_rules();
-        Self { deployment, venue, context, seizing, bytes, ranking: OnceLock::new() }
+        Ok(Self { deployment, venue, context, seizing })
     }
 
-    /// The `limit` accounts with the highest margin ratios.
-    pub fn nearest(&self, limit: usize) -> Result<Nearest, Refusal> {
-        Refusal::unless_within("accounts in a list", limit, ACCOUNTS_MAX)?;
-        let accounts = self.ranking.get_or_init(|| self.rank()).iter().take(limit).copied();
-        Ok(Nearest { at: self.context.block, accounts: accounts.collect() })
-    }
-
-    /// Runs `scenario` on a clone. This is slow, and is for a thread that may block.
-    pub fn what_if(&self, scenario: &Scenario) -> Result<Forecast, Refusal> {
-        self.what_if_while(scenario, || true)
-    }
-
-    /// The same, but it asks before each block whether the answer `is_wanted`, and fails if not.
-    pub fn what_if_while(
-        &self,
-        scenario: &Scenario,
-        is_wanted: impl Fn() -> bool,
-    ) -> Result<Forecast, Refusal> {
-        rehearsal::run(self, scenario, &is_wanted)
-    }
-
-    pub(crate) fn stale_links(&self) -> Vec<String> {
+    pub fn stale_links(&self) -> Vec<String> {
         let stale =
             self.context.peers.iter().filter(|it| !it.bound.fresh && !it.bound.is_retired());
         stale.map(|it| self.deployment.ledgers[it.ledger.index()].name.clone()).collect()
     }
 
-    pub(crate) fn traders(&self) -> impl Iterator<Item = Key> {
+    pub fn traders(&self) -> impl Iterator<Item = Key> {
         self.venue.holders().into_iter().filter(|key| *key != Key::FUND)
     }
 
-    fn rank(&self) -> Vec<NearBreach> {
+    fn rank(&self) -> Nearest {
         let judge = |account| {
             let Margin { equity, maintenance, .. } = margin(&self.venue, account);
             let margin_ratio = ratio(maintenance.0, equity.0);
@@ -105,7 +106,7 @@ impl VenueCopy {
         };
         let mut accounts = Vec::from_iter(self.traders().filter_map(judge));
         accounts.sort_unstable_by_key(|it| (it.margin_ratio.map(Reverse), it.equity, it.account));
-        accounts
+        Nearest { at: self.context.block, accounts }
     }
 }
 

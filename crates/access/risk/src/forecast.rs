@@ -3,16 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use venues::Versioned;
 use wire::*;
 
-use crate::VenueCopy;
-use crate::copy::{listings, margin, totals};
+use crate::copy::{Loaded, listings, margin, totals};
 use crate::scenario::prices;
 
-#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Forecast {
     /// The block that it starts from.
     pub at: BlockInfo,
@@ -48,7 +47,7 @@ pub struct Forecast {
     pub accounts: Vec<Affected>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PriceMove {
     pub name: String,
     pub before: Option<Price>,
@@ -57,7 +56,7 @@ pub struct PriceMove {
 }
 
 /// What was seized of one asset.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Seized {
     pub asset: String,
     pub amount: Amount,
@@ -67,7 +66,7 @@ pub struct Seized {
     pub late: Amount,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Affected {
     pub account: Key,
     #[serde(flatten)]
@@ -77,7 +76,7 @@ pub struct Affected {
 }
 
 /// What happened to one account.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Harm {
     pub breached: bool,
     pub bankrupt: bool,
@@ -178,7 +177,7 @@ impl Tally {
     /// `after` is the venue at the end. The `limit` worst accounts are listed.
     pub fn finish(
         mut self,
-        before: &VenueCopy,
+        before: &Loaded,
         after: &Versioned,
         lasted: Span,
         limit: usize,

@@ -90,7 +90,8 @@ impl Monitor {
             let (began, loaded) = (Instant::now(), VenueCopy::fetch(&self.client).await);
             fetched.failure = loaded.as_ref().err().map(|it| (Instant::now(), it.to_string()));
             let copy = fetched.copy.insert(loaded?.into()).clone();
-            let transfer = Duration::from_secs_f64(copy.bytes as f64 / FETCH_BYTES_PER_SECOND_MIN);
+            let transfer =
+                Duration::from_secs_f64(copy.state.len() as f64 / FETCH_BYTES_PER_SECOND_MIN);
             let cost = began.elapsed().min(FETCH_START_MAX + transfer);
             tokio::spawn(async move {
                 sleep(REUSE_FACTOR * cost).await;

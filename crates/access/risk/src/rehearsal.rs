@@ -8,10 +8,10 @@ use ledger::{Context, LinkState, Peer, Rules};
 use venues::Versioned;
 use wire::*;
 
-use crate::copy::{listings, totals};
+use crate::copy::{Loaded, listings, totals};
 use crate::forecast::Tally;
 use crate::scenario::Path;
-use crate::{Forecast, Scenario, VenueCopy};
+use crate::{Forecast, Scenario};
 
 /// How long it runs on after the scenario. A suspect price and a write-down each wait a minute.
 const AFTERMATH: Span = Span::seconds(130);
@@ -28,9 +28,8 @@ const BUSY_EVENTS_MIN: usize = 64;
 const ROUND_BLOCK: (Span, u64) = (Span::millis(8), 2_000);
 
 struct Rehearsal<'a> {
-    copy: &'a VenueCopy,
+    copy: &'a Loaded,
     scenario: &'a Scenario,
-    is_wanted: &'a dyn Fn() -> bool,
     paths: Vec<Path>,
     venue: Versioned,
     terms: VenueTerms,
@@ -54,13 +53,8 @@ struct Home {
 
 const FOR_GOOD: Option<Span> = Some(Span(u64::MAX));
 
-pub(crate) fn run(
-    copy: &VenueCopy,
-    scenario: &Scenario,
-    is_wanted: &dyn Fn() -> bool,
-) -> Result<Forecast, Refusal> {
-    scenario.check()?;
-    let mut rehearsal = Rehearsal::new(copy, scenario, is_wanted)?;
+pub(crate) fn run(copy: &Loaded, scenario: &Scenario) -> Result<Forecast, Refusal> {
+    let mut rehearsal = Rehearsal::new(copy, scenario)?;
     rehearsal.prepare()?;
     let end = scenario.duration().0 + AFTERMATH.0;
     while rehearsal.passed().0 < end + OVERTIME_MAX.0 * u64::from(rehearsal.is_busy()) {
@@ -85,11 +79,7 @@ fn report(paths: &[Path], passed: Span, over: Span) -> Action {
 }
 
 impl<'a> Rehearsal<'a> {
-    fn new(
-        copy: &'a VenueCopy,
-        scenario: &'a Scenario,
-        is_wanted: &'a dyn Fn() -> bool,
-    ) -> Result<Self, Refusal> {
+    fn new(copy: &'a Loaded, scenario: &'a Scenario) -> Result<Self, Refusal> {
         let (mut listings, darkness) =
             (listings(&copy.venue)?, scenario.darkness(&copy.deployment)?);
         // A halt holds the mark still, and the reporters go on from where they are.
@@ -117,7 +107,6 @@ impl<'a> Rehearsal<'a> {
         Ok(Self {
             copy,
             scenario,
-            is_wanted,
             paths: scenario.paths(&listings)?,
             terms: listings.terms,
             tally: Tally::new(&*totals(&copy.venue)?),
@@ -215,16 +204,13 @@ impl<'a> Rehearsal<'a> {
         self.execute(step, allowance, reports)
     }
 
-    /// Executes a block `step` after the last. It fails if an operation is refused, or the caller has gone.
+    /// Executes a block `step` after the last. It fails if an operation is refused.
     fn execute(
         &mut self,
         step: Span,
         allowance: u32,
         actions: Vec<(Key, Action)>,
     ) -> Result<(), Refusal> {
-        if !(self.is_wanted)() {
-            return Err(Refusal::unavailable("nobody waits for this answer any more"));
-        }
         self.block.number += 1;
         self.block.stamp = self.block.stamp.after(step);
         let (heights, mut inbox) = (self.passed().0 / self.copy.deployment.protocol.pace.0, vec![]);
@@ -277,10 +263,11 @@ impl Home {
         inbox: &mut Vec<(LedgerId, Message)>,
     ) -> Peer {
         let Peer { ledger, bound, seen, .. } = self.link;
-        let upper = bound.upper.map(|it| it.plus(heights));
+        let [upper, real] = [bound.upper, self.link.upper].map(|it| it.map(|it| it.plus(heights)));
+        let link = Peer { upper: real, ..self.link };
         if self.dark_until.is_some() {
             let fresh = is_unnoticed && self.dark_until != FOR_GOOD;
-            return Peer { bound: Bound { upper, fresh, ..bound }, ..self.link };
+            return Peer { bound: Bound { upper, fresh, ..bound }, ..link };
         }
         let height = seen.plus(heights);
         inbox.extend(self.seizures.drain(..).map(|(seizure, expiry)| {
@@ -289,6 +276,6 @@ impl Home {
                 Message::SeizureResult { seizure, executed: height < self.overtime.end(expiry) },
             )
         }));
-        Peer { bound: Bound { proven: height, upper, fresh: true }, seen: height, ..self.link }
+        Peer { bound: Bound { proven: height, upper, fresh: true }, seen: height, ..link }
     }
 }

@@ -115,6 +115,7 @@ commands! {
     // Watching risk
     Risk(risk::Risk),
     WhatIf(risk::what_if::WhatIf),
+    WhatIfWorker(risk::what_if::Worker),
 
     // Checking
     Backing(backing::Backing),

@@ -4,9 +4,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use client::Trader;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use wire::*;
 
@@ -285,14 +287,61 @@ async fn what_ifs_that_come_together_in_an_outage_are_all_told_of_it() {
     assert_eq!(futures::future::join_all([(); 8].map(|()| ask())).await, ["unavailable"; 8]);
 }
 
+/// The processes that the gateway has started.
+fn workers(rig: &Rig) -> Vec<Pid> {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", rig.cluster.pid(GATEWAY).unwrap()));
+    let children =
+        |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("children"));
+    let listed = String::from_iter(threads.unwrap().flatten().flat_map(children));
+    listed.split_whitespace().flat_map(|it| Pid::from_raw(it.parse().unwrap())).collect()
+}
+
+/// Asks for what-ifs until one's worker has been stopped before its end. Returns that, and its caller.
+async fn stalled_what_if(rig: &Rig, address: &str) -> (Pid, JoinHandle<(u16, Value)>) {
+    let state = |worker: Pid| {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", worker.as_raw_pid())).ok()?;
+        stat.rsplit_once(") ")?.1.chars().next()
+    };
+    loop {
+        let mut web = Web::open(address).await;
+        let long = json!({ "over": "2h" });
+        let caller = tokio::spawn(async move { web.json("POST", "/v1/risk/what-if", long).await });
+        while !caller.is_finished() {
+            for worker in workers(rig) {
+                // Until it runs its own program, it holds up the thread that started it.
+                let command =
+                    std::fs::read_to_string(format!("/proc/{}/cmdline", worker.as_raw_pid()));
+                if command.is_ok_and(|it| it.contains(risk::WORKER_COMMAND)) {
+                    _ = kill_process(worker, Signal::STOP);
+                }
+                if state(worker) == Some('T') {
+                    return (worker, caller);
+                }
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_what_if_stops_as_soon_as_nobody_waits_for_it() {
     let rig = Rig::start().await;
-    let copy = risk::VenueCopy::fetch(&rig.client).await.unwrap();
-    let scenario = risk::Scenario { over: Span::hours(2), ..Default::default() };
-    let blocks = std::cell::Cell::new(0);
-    let stopped = copy.what_if_while(&scenario, || blocks.replace(blocks.get() + 1) < 5);
-    assert_eq!((stopped.unwrap_err().code(), blocks.get()), ("unavailable", 6));
+    let address = start_gateway(&rig).await.address;
+    let (_, caller) = stalled_what_if(&rig, &address).await;
+    caller.abort();
+    becomes(vec![], async || workers(&rig)).await;
+    rig.finish().await;
+}
+
+#[tokio::test]
+async fn a_what_if_that_aborts_is_refused_and_its_gateway_answers_the_next() {
+    let rig = Rig::start().await;
+    let mut web = start_gateway(&rig).await;
+    let (worker, caller) = stalled_what_if(&rig, &web.address).await;
+    kill_process(worker, Signal::KILL).unwrap();
+    let (status, answer) = caller.await.unwrap();
+    assert_eq!((status, &answer["error"]["code"]), (503, &json!("unavailable")));
+    assert_eq!(web.json("POST", "/v1/risk/what-if", json!({})).await.0, 200);
     rig.finish().await;
 }
 

@@ -71,7 +71,15 @@ impl Review {
         }
         if ledger.id() == LedgerId::VENUE && bears_on_margin(operation) {
             let scenario = Scenario { operations: vec![operation.clone()], ..Scenario::default() };
-            match VenueCopy::fetch(client).await.map(|copy| copy.what_if(&scenario)) {
+            let forecast = async {
+                match VenueCopy::fetch(client).await?.what_if(&scenario).await {
+                    Err(failure @ wire::Refusal::Unavailable { .. }) => {
+                        Err(client::Error::from(failure))
+                    }
+                    forecast => Ok(forecast),
+                }
+            };
+            match forecast.await {
                 Ok(Ok(forecast)) => review.effect = Some(forecast),
                 Ok(Err(refusal)) => {
                     review.trouble = Some(format!("The venue would refuse it now: {refusal}."))

@@ -74,9 +74,20 @@ impl WhatIf {
             limit: self.limit,
         };
         scenario.check().map_err(operations::Error::Invalid)?;
-        let forecast = VenueCopy::fetch(&client).await?.what_if(&scenario);
+        let forecast = VenueCopy::fetch(&client).await?.what_if(&scenario).await;
         let forecast = forecast.map_err(operations::Error::Invalid)?;
         output.show(&forecast, describe(&forecast))
+    }
+}
+
+/// Run one scenario for the process that started this one
+#[derive(clap::Args)]
+#[command(name = risk::WORKER_COMMAND, hide = true)]
+pub struct Worker {}
+
+impl Worker {
+    pub async fn run(self, _: Output) -> Outcome {
+        Ok(risk::run_worker()?)
     }
 }
 
