@@ -64,16 +64,20 @@ impl Knowledge {
     /// not given, so this assumes the one that allows the most.
     pub fn import(link: &LinkView, at: BlockInfo) -> Self {
         let declared = link.bound.unwrap_or_default();
+        let echo = link.lag.map(|lag| Stamp(at.stamp.0.saturating_sub(lag.0)));
         let pair = |upper: Height| {
             // An estimate can fall, as more reporters are heard.
             let height = if upper.is_unmeasured() { 0 } else { upper.0.saturating_sub(3) };
-            Pair { height: Height(height), echo: at.stamp }
+            match declared.is_retired() {
+                true => Pair { height: declared.proven, echo: echo.unwrap_or(at.stamp) },
+                false => Pair { height: Height(height), echo: at.stamp },
+            }
         };
         Self {
             declared,
             proven: declared.proven,
             term: at.term,
-            echo: link.lag.map(|lag| Stamp(at.stamp.0.saturating_sub(lag.0))),
+            echo,
             tightest: declared.upper.map(pair),
             ..Self::default()
         }
@@ -121,6 +125,16 @@ impl Knowledge {
         self.tightest.into_iter().chain(self.inherited)
     }
 
+    /// The least upper bound that the echoes allow at the stamp `now`.
+    fn least_upper(&self, now: Stamp, pace: Span) -> Option<Height> {
+        self.pairs().map(|pair| pair.upper(now, pace).max(self.declared.proven)).min()
+    }
+
+    /// The same for a retired ledger, whose upper bound no record gives.
+    pub fn retired_upper(&self, now: Stamp, pace: Span) -> Option<Height> {
+        self.declared.is_retired().then(|| self.least_upper(now, pace)).flatten()
+    }
+
     /// Checks that the declared bound claims no more than the proofs so far allow. Until the link
     /// answers after an outage, that includes the time that the stamps `missed` in it.
     pub fn check(
@@ -152,7 +166,7 @@ impl Knowledge {
         let now = if upper.is_some_and(Height::is_unmeasured) { now.after(missed) } else { now };
         let upper = upper.map(Height::estimate);
         let Some(upper) = upper.filter(|_| !self.declared.is_retired()) else { return };
-        let least = self.pairs().map(|pair| pair.upper(now, protocol.pace).max(proven)).min();
+        let least = self.least_upper(now, protocol.pace);
         require!(
             out,
             least.is_some_and(|least| upper >= least),

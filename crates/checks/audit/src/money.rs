@@ -19,6 +19,8 @@ pub struct Executed<'a> {
     pub arrived: Vec<Arrived>,
     /// The venue's bound on each ledger.
     pub bounds: Vec<Bound>,
+    /// For each that is retired, the upper bound that its echoes give.
+    pub retired_uppers: Vec<Option<Height>>,
     /// Whether the venue's reporters may disagree on an outage's length.
     pub clocks_may_disagree: bool,
 }

@@ -306,7 +306,10 @@ impl Auditor {
         }
         if let Some(money) = &mut self.money {
             let linked = self.ledgers.iter().take_while(|it| it.membership != Membership::Unlinked);
-            let bounds = linked.map(|ledger| ledger.knowledge.declared()).collect();
+            let (now, pace) = (record.block.stamp, self.protocol.pace);
+            let known =
+                linked.map(|it| (it.knowledge.declared(), it.knowledge.retired_upper(now, pace)));
+            let (bounds, retired_uppers) = known.unzip();
             let clocks_may_disagree = self.outages.may_be_disputed(record.block.version);
             let block = money::Executed {
                 ledger: id,
@@ -314,6 +317,7 @@ impl Auditor {
                 accepted,
                 arrived,
                 bounds,
+                retired_uppers,
                 clocks_may_disagree,
             };
             self.causes.extend(money.execute(&block, &mut self.findings));

@@ -192,7 +192,7 @@ impl Venue {
         check: Check,
         out: &mut Findings,
     ) {
-        self.note_withdrawal_in_shortage(account);
+        self.note_withdrawal_in_shortage(account, out);
         let share = self.world.terms.withdrawal_margin;
         if self.is_v1() {
             self.require_fresh_marks(account, what, out);

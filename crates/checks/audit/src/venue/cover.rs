@@ -70,7 +70,7 @@ impl Venue {
         out: &mut Findings,
     ) {
         out.count().margin_checks += 1;
-        self.require_backed_credit(account, out);
+        self.require_backed_credit(account, "a fill", out);
         let lack = |book: &Book| {
             let chosen = self.chosen_margin(account, book, |it| wide(it.size).abs());
             self.lack(account, book, |it| it.initial + chosen)

@@ -85,7 +85,9 @@ impl Venue {
             "in a deep breach"
         } else if debt * divisor > book.claims.iter().map(fetches).sum() {
             too_large
-        } else if !more_wait && book.claims.iter().all(|it| gain(it) > most_lacked + rounding) {
+        } else if (!more_wait || self.version.has(Change::DebtsThatCureArePaid))
+            && book.claims.iter().all(|it| gain(it) > most_lacked + rounding)
+        {
             "and paying would have cured its breach"
         } else {
             return;

@@ -26,6 +26,11 @@ pub struct Falls {
 }
 
 impl Falls {
+    /// An audit that has just begun allows for a lock in the block before its first.
+    pub fn last_possible_lock(&self, book: &Book) -> Stamp {
+        book.locked_at.max(self.followed_from.unwrap_or(Stamp(u64::MAX)))
+    }
+
     pub fn may_have_locked_since_a_report(&self, book: &Book) -> bool {
         book.locked_at >= self.oldest_price
             || self.followed_from.is_none_or(|first| first > self.oldest_price)
@@ -45,6 +50,7 @@ impl Venue {
     pub(super) fn note_doubt_for_falls(&mut self, of: Priced, doubt: Option<Doubt>) {
         let Priced::Asset { asset } = of else { return };
         self.falls.awaited_until.remove(&asset);
+        self.forget_unreported(asset);
         if !self.is_v4() || doubt.is_none() || self.doubts.of(of).is_some() {
             return;
         }
@@ -161,20 +167,22 @@ impl Venue {
             true => ZERO,
             false => self.after_fall(book, asset, self.world.fetches(asset, units)),
         };
-        let least_fallen = |(asset, units)| match self.reported_fall(asset) {
-            Some(reported) => {
-                let (fetches, price) =
-                    (self.world.fetches(asset, units), self.world.scene.price(asset));
-                fetches - fetches.share(wide(reported), wide(price))
-            }
+        let most_counted = |asset| {
+            let of = Priced::Asset { asset };
             // A pause, or a wait for other prices, can keep a price old although it is being reported.
-            _ if is_unpriced(asset)
-                && self.sweep.pause.is_none()
-                && !self.reports.is_fresh(Priced::Asset { asset }, &self.world.terms) =>
-            {
-                self.world.fetches(asset, units)
+            let is_silent =
+                self.sweep.pause.is_none() && !self.reports.is_fresh(of, &self.world.terms);
+            match self.reported_fall(asset) {
+                None if is_unpriced(asset) && is_silent => Some(Price::ZERO),
+                None if is_unpriced(asset) => self.highest_median_while_old(of),
+                reported => reported,
             }
-            _ => ZERO,
+        };
+        let least_fallen = |(asset, units)| {
+            let (fetches, price) =
+                (self.world.fetches(asset, units), self.world.scene.price(asset));
+            let fallen = most_counted(asset).filter(|it| *it < price);
+            fallen.map_or(ZERO, |it| fetches - fetches.share(wide(it), wide(price)))
         };
         let gives_credit = |it: &Held| now.counts(it.lien, it.expiry, Counting::Credit);
         let kept = self.added_units(account, Lean::Maybe, gives_credit).map(reported_fetch);

@@ -378,7 +378,17 @@ impl Venue {
         *self.held.pooled.entry(asset).or_default() -= wide(it.amount);
         // A restored venue settles them as a statement ends, while its prices stand still.
         let home = self.world.home(asset).unwrap_or(LedgerId::VENUE);
-        if !self.block.after_statement.contains_key(&home) || self.reported_fall(asset).is_some() {
+        let is_restating = self.block.after_statement.contains_key(&home);
+        // A statement that differs may have lost them, and then they wait for nothing.
+        let differs = |event: &Event| match *event {
+            Event::Restated { ledger, statement } if ledger == home => Some(!statement.agreed),
+            _ => None,
+        };
+        let may_be_lost = match is_restating {
+            true => later.iter().find_map(differs) == Some(true),
+            false => it.amount == Amount::ZERO && self.block.restated.contains_key(&home),
+        };
+        if !may_be_lost && (!is_restating || self.reported_fall(asset).is_some()) {
             self.require_running("the settling of held units", out);
             self.require_fresh(Priced::Asset { asset }, "the settling of held units", out);
             require!(

@@ -29,6 +29,9 @@ impl Venue {
         self.now = BlockInfo { number, term, stamp, height };
         self.unused.follow(&self.world.scene.bounds);
         self.unused.follow(&block.bounds);
+        if block.record.block.version.has(Change::RetiredLiensKeepTheirEnds) {
+            self.world.scene.retired_uppers.clone_from(&block.retired_uppers);
+        }
         if self.world.scene.bounds != block.bounds {
             self.world.scene.bounds.clone_from(&block.bounds);
             self.past.remember(number, &self.world.scene);

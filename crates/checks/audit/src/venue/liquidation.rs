@@ -8,7 +8,7 @@ use super::Venue;
 use super::account::Book;
 use super::doubts::UNKNOWN_PRICE;
 use super::links::Lean;
-use super::margin::slot;
+use super::margin::{Counting, slot};
 use crate::Check;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
@@ -221,8 +221,11 @@ impl Venue {
         };
         if !may_be_lapse && !book.is_uncertain() {
             // Unconfirmed cash from a sealed claim stands in for that claim's used credit.
-            let rests_on_seal =
-                now.has_lapsed_claim(book) && self.sealed_cash(book, Lean::Maybe) > ZERO;
+            let unconfirmed =
+                || self.sealed_cash(book, Lean::Surely) + now.doubtful_cash(book, Counting::Credit);
+            let rests_on_seal = now.has_lapsed_claim(book)
+                && self.sealed_cash(book, Lean::Maybe) > ZERO
+                && self.outlook(book, Lean::Maybe).sure_lack() - unconfirmed() <= book.rounding();
             let waits = matches!(kind, FillKind::Takeover | FillKind::Deleverage)
                 && !rests_on_seal
                 && self.accounts.len() <= CROWD

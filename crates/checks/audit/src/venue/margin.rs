@@ -36,6 +36,9 @@ pub struct Scene {
     pub bounds: Vec<Bound>,
     #[borsh(skip)]
     pub overtimes: Vec<Overtime>,
+    /// From version 7, a retired ledger's liens end by its true height.
+    #[borsh(skip)]
+    pub retired_uppers: Vec<Option<Height>>,
     #[borsh(skip)]
     revision: u64,
 }
@@ -211,7 +214,13 @@ impl Scene {
         self.bounds.get(ledger.index()).copied().unwrap_or_default()
     }
 
-    /// Whether the lien may have ended. After an outage that nothing measured, this goes by the estimate.
+    /// The upper bound that says which liens are near their ends. After an outage that nothing measured, it is the estimate.
+    pub fn upper_for_ends(&self, ledger: LedgerId) -> Option<Height> {
+        let retired = self.retired_uppers.get(ledger.index()).copied().flatten();
+        retired.or(self.bound(ledger).upper.map(Height::estimate))
+    }
+
+    /// Whether the lien may have ended, or its ledger is retired.
     pub fn may_have_expired(&self, lien: LienId, expiry: Height) -> bool {
         self.bound(lien.ledger).upper.map(Height::estimate) >= Some(self.end(lien, expiry))
     }
@@ -263,13 +272,14 @@ impl Valuer<'_> {
 
     /// How many heights a claim's lien surely has left before its end.
     pub fn heights_left(self, claim: &Held) -> u64 {
-        let upper = self.scene.bound(claim.lien.ledger).upper.unwrap_or_default();
-        upper.estimate().until(self.scene.end(claim.lien, claim.expiry))
+        let upper = self.scene.upper_for_ends(claim.lien.ledger).unwrap_or_default();
+        upper.until(self.scene.end(claim.lien, claim.expiry))
     }
 
     /// Whether a lien may end within a seizure window. With no overtime, that is from its lapse.
     pub fn is_near_end(self, lien: LienId, expiry: Height) -> bool {
-        self.stage(lien, self.scene.end(lien, expiry)) == Stage::Lapsed
+        let (end, window) = (self.scene.end(lien, expiry), self.world.protocol.window());
+        self.scene.upper_for_ends(lien.ledger).is_some_and(|upper| upper.until(end) <= window)
     }
 
     pub fn has_lapsed_claim(self, book: &Book) -> bool {

@@ -525,6 +525,10 @@ impl Venue {
                 self.resend(Message::Payout { payout, to, asset, amount }, asset, out)
             }
             Event::Cash { account, reason, change, cash } => {
+                if self.book(account).claims.is_empty() && self.book(account).cash == ZERO {
+                    self.fees.allow_reset(account);
+                    self.options.forget_groups(account);
+                }
                 self.move_cash(account, reason, change, cash, out)
             }
             Event::Breach { account, ref figures } => {

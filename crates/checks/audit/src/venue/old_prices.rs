@@ -106,7 +106,15 @@ impl Venue {
             if self.reports.is_fresh(of, &self.world.terms) {
                 old.reported.get_or_insert(self.now.stamp);
             }
-            for median in self.reports.medians(of, &self.world.terms) {
+            // The reports that it has just outlived are no new price.
+            let last = match of {
+                Priced::Asset { asset } if old.medians.is_none() => {
+                    Some(self.world.scene.price(asset))
+                }
+                _ => None,
+            };
+            for median in self.reports.medians(of, &self.world.terms).filter(|it| Some(*it) != last)
+            {
                 let (low, high) = old.medians.unwrap_or((median, median));
                 old.medians = Some((low.min(median), high.max(median)));
             }
@@ -124,13 +132,19 @@ impl Venue {
             && self.version.has(Change::LossesAwaitPrices)
     }
 
+    /// The most that the venue can have heard of a price since it turned old, if the audit saw that.
+    pub(super) fn highest_median_while_old(&self, of: Priced) -> Option<Price> {
+        let earlier = self.old_prices.each.get(&of)?.medians.map(|(_, high)| high);
+        self.reports.medians(of, &self.world.terms).chain(earlier).max()
+    }
+
     /// Whether an outage may have stretched that wait, so that the price has taken several steps.
     pub(super) fn may_have_waited_long(&self, of: Priced) -> bool {
         let waited = |it: &OldPrice| it.reported.map_or(0, |at| self.now.stamp.since(at).0);
         self.old_prices
             .each
             .get(&of)
-            .is_none_or(|it| waited(it) > 2 * self.world.terms.price_age_max.0)
+            .is_none_or(|it| waited(it) > self.world.terms.price_age_max.0.saturating_mul(2))
     }
 
     /// Checks a price that moves.

@@ -206,6 +206,7 @@ impl Venue {
                     && owes()
                     && book.claims.iter().any(backs)
             }
+            Duty::Close | Duty::Back if self.may_await_a_report_to_pay(book) => false,
             Duty::Close => self.can_be_closed(account) || self.rests_on_added_units(account),
             Duty::SeizeBeforeExpiry if self.may_keep_idle_claims(book) => false,
             Duty::SeizeBeforeExpiry => {

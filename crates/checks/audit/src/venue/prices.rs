@@ -80,6 +80,11 @@ impl Reports {
         ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
     }
 
+    /// The stamp of the block that brought the latest report.
+    pub fn last_arrival(&self, of: Priced) -> Option<Stamp> {
+        self.quotes.get(&of)?.iter().map(|it| it.stamp).max()
+    }
+
     /// The least age that each reporter's latest word will have at `then`.
     pub fn ages(&self, of: Priced, then: Stamp, terms: &VenueTerms) -> impl Iterator<Item = Span> {
         let quotes = self.quotes.get(&of).into_iter().flatten();

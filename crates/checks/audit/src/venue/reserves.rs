@@ -113,21 +113,24 @@ impl Venue {
 
     /// Liquidation counts earlier locks at the whole price. So a fill adds no risk to an account while
     /// their credit is over a dollar more than their backed share would fetch.
-    pub(super) fn require_backed_credit(&self, account: Key, out: &mut Findings) {
+    pub(super) fn require_backed_credit(&self, account: Key, what: &str, out: &mut Findings) {
         for locks @ EarlierLocks { credit, backed, .. } in self.earlier_locks(account) {
             require!(
                 out,
                 !locks.are_unbacked(Lean::Surely),
                 UncoveredRisk,
-                "a fill added risk to {account}, whose ${credit} of credit is backed by ${backed}"
+                "{what} added risk to {account}, whose ${credit} of credit is backed by ${backed}"
             );
         }
     }
 
-    /// Such locks count as added once their owner withdraws from behind a position.
-    pub(super) fn note_withdrawal_in_shortage(&mut self, account: Key) {
+    /// Nor is anything withdrawn from behind a position then. In version 6 such locks count as added instead.
+    pub(super) fn note_withdrawal_in_shortage(&mut self, account: Key, out: &mut Findings) {
         if self.book(account).positions().next().is_none() {
             return;
+        }
+        if self.version.has(Change::ShortReservesBarWithdrawals) {
+            return self.require_backed_credit(account, "a withdrawal", out);
         }
         let unbacked = self.earlier_locks(account).filter(|it| it.are_unbacked(Lean::Maybe));
         for locks in Vec::from_iter(unbacked) {

@@ -66,8 +66,8 @@ impl Venue {
     }
 
     fn last_lapsed(&self, ledger: LedgerId) -> Height {
-        let upper = self.world.scene.bound(ledger).upper;
-        upper.map_or(Height(0), |it| it.estimate().plus(self.world.protocol.window()))
+        let upper = self.world.scene.upper_for_ends(ledger);
+        upper.map_or(Height(0), |it| it.plus(self.world.protocol.window()))
     }
 
     /// Ends a block. The venue has served a lapse after `blocks_max` blocks that were `idle`.

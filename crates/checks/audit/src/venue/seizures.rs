@@ -282,8 +282,11 @@ impl Venue {
         // Version 2 leaves until last the prices in doubt and the liens that may be gone, and
         // version 3 the dark links as well. Version 5 does so with sealed claims, in an order of their own.
         let turn = |it: &Held, lean| {
-            let (left, in_doubt) =
-                (now.heights_left(it), self.doubts.of(Priced::Asset { asset: it.asset }).is_some());
+            let is_retired = self.world.scene.bound(it.lien.ledger).is_retired();
+            let (left, in_doubt) = (
+                if is_retired { 0 } else { now.heights_left(it) },
+                self.doubts.of(Priced::Asset { asset: it.asset }).is_some(),
+            );
             (
                 in_doubt,
                 self.is_sealed(it, Lean::Surely),

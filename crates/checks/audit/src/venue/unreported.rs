@@ -1,6 +1,7 @@
 //! Units that were locked while a report was overdue. In version 5 they pay only what no other
 //! claim could, and nothing that was asked for, until the next report. Their worse value is zero.
-//! From version 6 that holds only for a lock while a pause hides a fall.
+//! From version 6 that holds only for a lock while a pause hides a fall. From version 7, any lock since the last
+//! report keeps its value, and pays nothing unless it has lapsed.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +34,8 @@ impl Venue {
     pub(super) fn note_overdue_reports(&mut self, now: Stamp) {
         let late = now.after(self.world.protocol.pace);
         let locks_wait = !self.version.has(Change::LocksCountAtOnce);
-        self.unreported.held_before.retain(|_, _| locks_wait);
+        let is_noted = locks_wait || self.version.has(Change::NewUnitsAwaitAReport);
+        self.unreported.held_before.retain(|_, _| is_noted);
         for asset in self.world.assets() {
             let ages = self.reports.ages(Priced::Asset { asset }, late, &self.world.terms);
             let timely = ages.filter(|age| *age <= self.overdue_after()).count();
@@ -66,6 +68,13 @@ impl Venue {
         }
     }
 
+    /// From version 7, a doubt about an asset ends the wait for its report.
+    pub(super) fn forget_unreported(&mut self, asset: AssetId) {
+        if self.version.has(Change::NewUnitsAwaitAReport) {
+            self.unreported.held_before.remove(&asset);
+        }
+    }
+
     pub(super) fn vouch(&mut self, prices: &[(Priced, Price)]) {
         let is_reported = |asset| prices.iter().any(|(of, _)| *of == Priced::Asset { asset });
         self.unreported.held_before.retain(|asset, _| !is_reported(*asset));
@@ -78,6 +87,30 @@ impl Venue {
             && (self.falls.may_have_locked_since_a_report(book)
                 || self.may_have_locked_in_pause(book))
             && overdue_at.is_some_and(|at| self.now.stamp.since(*at).0 <= wait)
+            || self.may_await_a_report(book, asset)
+    }
+
+    /// Whether it may have locked since the last report that the venue has read, which may be a pace late.
+    fn may_await_a_report(&self, book: &Book, asset: AssetId) -> bool {
+        if !self.version.has(Change::NewUnitsAwaitAReport)
+            || !self.falls.may_have_locked_since_a_report(book)
+        {
+            return false;
+        }
+        let (of, terms) = (Priced::Asset { asset }, &self.world.terms);
+        let mut ages = Vec::from_iter(self.reports.ages(of, self.now.stamp, terms));
+        ages.sort_unstable();
+        let unread = |age: &Span| age.0.saturating_add(2 * self.world.protocol.pace.0);
+        let locked_for = self.now.stamp.since(self.falls.last_possible_lock(book)).0;
+        self.doubts.of(of).is_none()
+            && (ages.get(terms.reporters.len() / 2).is_none_or(|it| locked_for <= unread(it))
+                || !self.reports.is_settled(of, terms))
+    }
+
+    /// Whether a liquidation may be waiting for a report, so that new units can pay the account's debt.
+    pub(super) fn may_await_a_report_to_pay(&self, book: &Book) -> bool {
+        self.world.now().standing(book).balance() < ZERO
+            && book.claims.iter().any(|it| self.may_await_a_report(book, it.asset))
     }
 
     pub(super) fn may_have_unreported_units(&self, book: &Book) -> bool {
@@ -91,6 +124,7 @@ impl Venue {
         let assets = self.unreported.held_before.iter().filter(|(asset, _)| {
             self.doubts.of(Priced::Asset { asset: **asset }).is_none()
                 && self.version.has(Change::UnreportedUnitsCoverNothing)
+                && !self.version.has(Change::LocksCountAtOnce)
         });
         assets.filter_map(move |(&asset, owners)| {
             let (held, now) = (owners.get(&account)?, self.world.now());
@@ -115,11 +149,17 @@ impl Venue {
     pub(super) fn note_unreported_lock(&mut self, account: Key, asset: AssetId) {
         let (of, terms) = (Priced::Asset { asset }, &self.world.terms);
         let newest = self.reports.ages(of, self.now.stamp, terms).min();
+        let is_read = |arrival| self.now.stamp.since(arrival) > self.world.protocol.pace;
+        let is_unreported = match self.version.has(Change::NewUnitsAwaitAReport) {
+            true => {
+                self.doubts.of(of).is_none() && self.reports.last_arrival(of).is_some_and(is_read)
+            }
+            false => {
+                newest > Some(self.overdue_after()) && !self.version.has(Change::LocksCountAtOnce)
+            }
+        };
         // A statement may only be putting units back.
-        if newest > Some(self.overdue_after())
-            && self.block.restated.is_empty()
-            && !self.version.has(Change::LocksCountAtOnce)
-        {
+        if is_unreported && self.block.restated.is_empty() {
             let held = self.book(account).units(asset);
             self.unreported.held_before.entry(asset).or_default().entry(account).or_insert(held);
         }
@@ -140,6 +180,18 @@ impl Venue {
             return;
         }
         let book = self.book(account);
+        if self.version.has(Change::NewUnitsAwaitAReport) {
+            let has_lapsed =
+                self.world.now().lapsed_claims(book).any(|claim| claim.lien == it.lien);
+            let early = amount - held;
+            require!(
+                out,
+                has_lapsed,
+                SeizedTooMuch,
+                "seizure {id} takes {early} that no report has vouched for"
+            );
+            return;
+        }
         let added = self.world.fetches(asset, book.units(asset).max(held) - held);
         let short = match reason {
             SeizureReason::PoolShort | SeizureReason::Chosen => ZERO,

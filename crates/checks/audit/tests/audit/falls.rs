@@ -178,3 +178,61 @@ fn units_that_are_returned_over_a_frozen_link_arrive_with_its_repair() {
     world.pass(80);
     assert_eq!((free_coins(&world), world.tape.audit().violations), (2_958, vec![]));
 }
+
+#[test]
+fn a_venue_that_counts_added_units_at_an_old_price_while_a_lower_one_waits_is_caught() {
+    let mut world =
+        World::found_with(Version::CURRENT, |it| it.venue.price_age_max = Span::seconds(6));
+    world.lock(&trader("short"), DOLLARS, 1_000_000, Span::hours(1));
+    world.lock(&trader("long"), DOLLARS, 1_100, Span::hours(1));
+    world.pass(2);
+    world.trade(&trader("long"), &trader("short"), 100);
+    world.unreported = vec![DOLLARS, COINS];
+    world.pass(65);
+    world.lock(&trader("long"), COINS, 100, Span::hours(1));
+    world.pass(2);
+    (world.unreported, world.coin_price) = (vec![DOLLARS], Price::whole(6));
+    world.pass(3);
+    world.marks[0] = Price::whole(84);
+    world.pass(30);
+    // With this fee it is solvent at the old price of 10, and bankrupt at 6.
+    catches(&world, Check::MissedLiquidation, "and could be closed", |tape| {
+        tape.deployment.assets[1].conversion_fee = Rate(200_000)
+    });
+}
+
+#[test]
+fn a_venue_that_seizes_units_before_their_next_report_is_caught() {
+    let mut world = long(Version::V6);
+    world.unreported = vec![COINS];
+    world.pass(3);
+    let (first, lien) =
+        (world.venue.now.number, world.lock(&trader("long"), COINS, 9, Span::hours(1)));
+    world.pass(2);
+    world.run(VENUE, &trader("long"), Action::PayDebt { lien, value: None }).unwrap();
+    catches(&world, Check::SeizedTooMuch, "that no report has vouched for", |tape| {
+        let later = tape.of(VENUE).filter(|it| it.number > first);
+        later.for_each(|it| it.block.version = Version::V7);
+    });
+}
+
+#[test]
+fn a_repair_that_has_lost_held_units_settles_them_behind_a_hold_in_flight() {
+    for version in [Version::V5, Version::V6, Version::CURRENT] {
+        let mut world = in_a_fall(version);
+        let backup = world.back_up(SECOND);
+        world.pass(35);
+        world.relayed[1] = (false, false);
+        world.coin_price = Price(300_000);
+        world.pass(2);
+        assert_eq!(
+            Vec::from_iter(account(&world).seizures.iter().map(|it| it.reason)),
+            [SeizureReason::Held]
+        );
+        end_doubt(&mut world, Price(300_000));
+        world.relayed[1] = (true, true);
+        world.restore(&backup);
+        world.repair(SECOND, NO_LIMIT);
+        assert_eq!((account(&world).held, world.tape.audit().violations), (vec![], vec![]));
+    }
+}

@@ -18,7 +18,11 @@ struct Gated {
 impl Gated {
     /// "short" has gained 500 from "long", and has no lien on the gate's ledger.
     fn new() -> Self {
-        let mut world = long_and_short(Version::CURRENT, |_| ());
+        Self::on(Version::CURRENT)
+    }
+
+    fn on(version: Version) -> Self {
+        let mut world = long_and_short(version, |_| ());
         world.marks[0] = Price::whole(95);
         world.lock(&trader("long"), COINS, 1_000, Span::hours(2));
         world.pass(3);
@@ -345,14 +349,14 @@ fn a_release_that_leaves_a_position_on_the_missing_share_is_caught() {
     gated.report_share(99);
     let release = Action::Release { lien, amount: Some(Amount::whole(10)) };
     gated.world.run(VENUE, &short, release).unwrap();
-    catches(&gated.world, Check::UncoveredRelease, "needing $950, with $500", |tape| {
+    catches(&gated.world, Check::UncoveredRisk, "$6990 of credit is backed by $6920.1", |tape| {
         tape.deployment.assets[DOLLARS.index()].haircut = Rate::ZERO;
     });
 }
 
 #[test]
 fn an_audit_that_resumes_anywhere_follows_locks_that_a_release_has_put_at_the_backed_share() {
-    let mut gated = Gated::new();
+    let mut gated = Gated::on(Version::V6);
     let short = trader("short");
     let lien = gated.deposit_and_lock("short", 7_000);
     gated.world.lock(&short, COINS, 1_000, Span::hours(2));

@@ -349,3 +349,19 @@ fn a_retirement_pays_debts_from_the_retired_collateral_and_not_its_replacement()
     assert_eq!(claimed, [Amount::whole(105)], "the replacement paid the debt");
     assert_eq!(ann.positions[0].size, Size::whole(10));
 }
+
+#[test]
+fn a_retirement_during_a_halt_leaves_each_lien_its_own_end() {
+    let mut world = World::found_with(Version::CURRENT, |it| it.overtime = None);
+    open_positions(&mut world);
+    let set = |status| Operation::SetMarketStatus { market: MARKET, status };
+    world.operate(VENUE, set(MarketStatus::Halted)).unwrap();
+    world.operate(VENUE, Operation::RetireLedger { ledger: SECOND }).unwrap();
+    world.pass(60);
+    let states = [VENUE, FIRST, SECOND].map(|ledger| world.export(ledger)).concat();
+    world.marks[0] = Price::whole(90);
+    world.operate(VENUE, set(MarketStatus::Open)).unwrap();
+    world.pass(40);
+    assert_eq!(world.tape.audit().violations, []);
+    assert_eq!(world.tape.audit_from(&states).violations, []);
+}

@@ -1,9 +1,11 @@
 //! Honest lapses whose seizures the audit could take for too small, or for unreliable.
 
+use tidewater_audit::Check;
 use wire::*;
 
 use crate::backing::{HOUR, buy_on, halt, move_to};
 use crate::world::*;
+use crate::wrong_venues::catches;
 
 /// With a window of 40 s, a lien of this life lapses after 240 paces.
 const LIFE: Span = Span::seconds(64);
@@ -99,4 +101,24 @@ fn a_lapse_in_a_fall_pays_its_share_of_the_credit_that_a_later_lock_would_lose()
     world.pass(20);
     assert_eq!(Vec::from_iter(long(&world).claims.iter().map(|it| it.stage)), [Stage::Backing]);
     assert_eq!(world.tape.audit().violations, []);
+}
+
+#[test]
+fn a_little_sealed_cash_does_not_excuse_a_close_that_skips_the_book() {
+    let mut world = World::found_with(Version::CURRENT, |it| {
+        it.protocol.seizure_window = Span::seconds(40);
+        it.markets[0].maintenance_margin = Rate(90_000);
+    });
+    world.lock(&trader("short"), COINS, 100_000, HOUR);
+    buy_on(&mut world, COINS, 130, HOUR);
+    world.lock(&trader("long"), DOLLARS, 20, LIFE);
+    world.pass(235);
+    world.relayed[0] = (false, true);
+    world.pass(15);
+    assert_eq!((long(&world).claims.len(), long(&world).seizures.len()), (2, 1));
+    world.marks[0] = Price(92_600_000);
+    world.pass(3);
+    catches(&world, Check::FalseBreach, "was closed without waiting for the book", |tape| {
+        tape.deployment.markets[0].maintenance_margin = Rate(50_000)
+    });
 }

@@ -204,3 +204,28 @@ fn a_transfer_that_opens_the_parents_account_is_clean() {
     ask(&mut world, VENUE, Action::TransferCash { from: sub(1), to, value }).unwrap();
     assert_eq!((account(&world, to).margin.cash, world.tape.audit().violations), (value, vec![]));
 }
+
+#[test]
+fn a_parent_that_a_transfer_opens_again_has_lost_its_fee_tier() {
+    let mut world = World::found(HOUR);
+    let (parent, other) = (trader("parent"), trader("other"));
+    let tiers = vec!["1000:0:0".parse().unwrap()];
+    world.operate(VENUE, Operation::SetFeeTiers { tiers }).unwrap();
+    world.lock(&other, DOLLARS, 100_000, HOUR);
+    let lien = world.lock(&parent, DOLLARS, 1_000, HOUR);
+    fund(&mut world, sub(1));
+    world.trade(&parent, &other, 20);
+    world.trade(&other, &parent, 20);
+    ask(&mut world, VENUE, Action::Release { lien, amount: None }).unwrap();
+    for (sides, price) in [([Side::Sell, Side::Buy], 96), ([Side::Buy, Side::Sell], 104)] {
+        world.place(&other, limit(sides[0], 50, price)).unwrap();
+        let instructions = vec![Instruction::Place { order: limit(sides[1], 50, price) }];
+        ask(&mut world, VENUE, Action::Trade { account: Some(sub(1)), instructions }).unwrap();
+    }
+    world.pass(4);
+    let (from, to, value) = (sub(1), parent.public(), Usd::whole(300));
+    ask(&mut world, VENUE, Action::TransferCash { from, to, value }).unwrap();
+    world.trade(&parent, &other, 10);
+    assert_eq!(account(&world, to).margin.cash, Usd(299_550_000), "it pays the whole fee");
+    assert_eq!(world.tape.audit().violations, []);
+}
