@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from hashlib import sha256
 
 from ..errors import FalseAnswer
-from .reader import Reader, require
+from .reader import Reader, numbers_in, require
 from .records import Claim, Record, Seizure
 from .state import Frontier, LinkEnd, State
 
@@ -58,6 +58,8 @@ class _Lien:
     owner: bytes
     asset: int
     expiry: int
+    #: It is live below this height at least.
+    end: int
     left: int
 
 
@@ -69,7 +71,8 @@ class Liens:
         self._liens: dict[int, _Lien] = {}
         for record in records:
             asset, expiry, _, remaining, _, _ = record.first(6)
-            self._liens[record.id] = _Lien(record.owner, asset, expiry, remaining)
+            end = next(iter(numbers_in(record.data)[6:]), expiry)
+            self._liens[record.id] = _Lien(record.owner, asset, expiry, end, remaining)
         self._seizures: dict[int, tuple[int, int]] = {}
         self._results: dict[int, tuple[bool, int]] = {}
 
@@ -97,9 +100,10 @@ class Liens:
         if tag == LOCKED and fields[0] == self.ledger:
             _, serial, key, asset, added, expiry = fields
             owner = key.to_bytes(32, "little")
-            lien = self._liens.setdefault(serial, _Lien(owner, asset, expiry, 0))
+            lien = self._liens.setdefault(serial, _Lien(owner, asset, expiry, expiry, 0))
             if (lien.owner, lien.asset) == (owner, asset):
                 lien.left, lien.expiry = lien.left + sign * added, max(lien.expiry, expiry)
+                lien.end = max(lien.end, expiry)
                 self.locked[asset] += max(sign, 0) * added
         elif tag == POOL_FUNDED:
             self.pools[fields[0]] += sign * fields[1]
@@ -130,16 +134,12 @@ class Liens:
         if result == (True, -1):
             self.pools[seizure.asset] -= seizure.amount
             return True
-        return lien is not None and (result == (True, 0) if result else lien.expiry > self.height)
+        return lien is not None and (result == (True, 0) if result else lien.end > self.height)
 
     def take(self, owner: bytes, claim: Claim) -> tuple[int, int]:
         """Takes as much of a claim as its live lien has left, and gives that and its expiry."""
         lien = self._liens.get(claim.serial)
-        if (
-            not lien
-            or (lien.owner, lien.asset) != (owner, claim.asset)
-            or lien.expiry <= self.height
-        ):
+        if not lien or (lien.owner, lien.asset) != (owner, claim.asset) or lien.end <= self.height:
             return 0, 0
         taken = min(max(lien.left, 0), claim.amount)
         lien.left -= taken

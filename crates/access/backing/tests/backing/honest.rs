@@ -6,7 +6,7 @@ use certified::Valuation;
 use certified::records::{BALANCES, LIENS};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_backing::{Doubt, Report, Verdict};
+use tidewater_backing::{Doubt, Report, Statement, Verdict};
 use wire::stream::Selection;
 use wire::*;
 
@@ -387,4 +387,28 @@ fn a_retired_ledger_that_is_down_leaves_the_verdict_open_if_winners_need_its_poo
         statement.homes[1] = None;
         assert_eq!(statement.verify(&deployment()).unwrap().verdict, Verdict::Unproven);
     }
+}
+
+/// A debt rests on a halted mark, and its lien has passed its expiry and not its end.
+pub fn with_a_lien_in_overtime() -> Statement {
+    let mut world: World =
+        World::found(Version::CURRENT, &Deployment { overtime: None, ..deployment() });
+    world.lock(0, &trader(0), 2_000, Span::seconds(20));
+    let expiry = world.homes[0].solo.now.height.plus(200);
+    world.lock(1, &trader(1), 2_000, LIFE);
+    world.settle();
+    world.trade(&trader(0), &trader(1), 100);
+    world.mark = Price::whole(98);
+    world.settle();
+    world.venue.operate(Operation::HaltAll);
+    while world.homes[0].solo.now.height <= expiry {
+        world.settle();
+    }
+    world.statement_now(Selection::All)
+}
+
+#[test]
+fn a_lien_in_overtime_still_covers_a_debt() {
+    let report = with_a_lien_in_overtime().verify(&deployment()).unwrap();
+    assert_eq!((report.verdict, report.cover.unwrap().debts), (Verdict::Backed, Usd(204_500_000)));
 }

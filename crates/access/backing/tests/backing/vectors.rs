@@ -8,7 +8,9 @@ use wire::stream::Selection;
 use wire::*;
 
 use crate::forgeries::forged_in_the_dark;
-use crate::honest::{with_a_retired_ledger_left_behind, with_a_retired_pool};
+use crate::honest::{
+    with_a_lien_in_overtime, with_a_retired_ledger_left_behind, with_a_retired_pool,
+};
 use crate::planted::{ONE_UNIT_MORE, Planted, with_released_liens};
 use crate::world::{VENUE, World, attest, deployment, forms, trader};
 
@@ -35,7 +37,7 @@ fn each_published_statement_has_its_published_report() {
         let bytes = hex::decode(vector["bytes"].as_str().unwrap()).unwrap();
         assert_eq!(outcome(&bytes, &deployment), vector["report"], "{}", vector["name"]);
     }
-    assert_eq!(statements.len(), 17);
+    assert_eq!(statements.len(), 18);
 }
 
 #[test]
@@ -102,6 +104,7 @@ fn write_the_vectors() {
         ("a collateral ledger's keys, retired three seconds ago in the dark", dark(LedgerId(1), 3)),
         ("short, without a retired ledger whose pool is needed", down(Selection::None)),
         ("full, without a retired ledger whose pool is needed", down(Selection::All)),
+        ("full, with a debtor's lien in overtime", with_a_lien_in_overtime()),
     ];
     let lines = statements.map(|(name, statement)| {
         let bytes = statement.to_bytes();

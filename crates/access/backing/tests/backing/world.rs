@@ -278,9 +278,13 @@ impl<V: Rules> World<V> {
     }
 
     pub fn on(version: Version) -> Self {
-        let homes = [1, 2].map(|id| Side::found(&deployment(), LedgerId(id)));
+        Self::found(version, &deployment())
+    }
+
+    pub fn found(version: Version, deployment: &Deployment) -> Self {
+        let homes = [1, 2].map(|id| Side::found(deployment, LedgerId(id)));
         let mut world =
-            Self { venue: Side::found(&deployment(), VENUE), homes, mark: Price::whole(100) };
+            Self { venue: Side::found(deployment, VENUE), homes, mark: Price::whole(100) };
         world.venue.solo.version = version;
         world.homes.iter_mut().for_each(|it| it.solo.version = version);
         world.settle();
