@@ -9,7 +9,6 @@ Money:
 - In `long-sleep` the books stay thin after the wake-up.
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean, and fifteen later runs did not repeat it. Loading silently gives up on unfilled orders, which [may be why](recovering-from-overload.md#accounts-that-did-not-breach).
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
-- A lapse may free a sound lien on the strength of a claim on a dark link.
 - At a lien's end: after a rise, the fund's value counts a gain on provisional seizures that settling will hand to their owners.
 - At a lien's end: a provisional seizure's correction may land late with under a window of lag.
 - A second power cut keeps a dispute's used-up time. A reporter that was not heard before a cut still counts toward the majority that times it.
@@ -60,8 +59,6 @@ Clients and tools:
 
 ## Checks that are looser than the rule
 
-- While an old price is being reported, the audit's upper bound counts added units at that old price, and not at the reported one.
-- The audit excuses the wait for the book for any account with a lapsed claim and cash from a sealed one, even if it would be short without them.
 - The governor's test of a long search covers only a pause, and not paced background work.
 - Only the simulator's seed 39359 checks that an older base outlives a second restore.
 - Three tests of records went with the replicas' records, and have no direct successor: a disk that is full for a moment, no snapshot while stopping, and a torn write.

@@ -66,3 +66,8 @@ At most 1,000 accounts wait so, which bounds that cost at about 700 seizures a s
 It did over $100 better in 95 of them, since positions close sooner, and over $100 worse in two, by at most $1,126.
 
 **The trader** loses a short reprieve. With a haircut of 20% and a fee of 2.5%, paying a quarter frees about 8% of maintenance margin, which at a margin of 5% is a move of 0.4%. An owner can still pay by itself.
+
+## Version 7
+
+A debt whose payment could cure the breach is seized again, as in the third row above. Version 6 closed positions that their owners' collateral would have kept open, to save work.
+By that table it costs half as many seizures again in the worst crash, and about 7% more time for each order late in it. That was not measured again.

@@ -54,13 +54,20 @@ A model that had not written the rule read every path that checks margin, and tr
 | For withdrawals | Outcome |
 | --- | --- |
 | Let only the short asset leave | Unsound. A part of a large lien that stays behind is the same state |
-| Refuse any that leaves the account barred | Sound, but an owner of two liens could never release the first |
-| **The other collateral must cover what is left, and the earlier locks then count as added** | Chosen. The owner could already reach that state by releasing and locking again. The position does not rest on those units then. But a second reader showed that it can after the mark has moved, and a false report then liquidates it. That is a known issue |
+| **Refuse any that leaves the account barred** | Chosen in version 7. An owner of two liens must close its positions before it can release the first |
+| The other collateral must cover what is left, and the earlier locks then count as added | Version 6. Once the mark had moved, the position rested on those units, and a false report liquidated it |
 
 No random history had a short reserve before. The venue's now do, beside a twin that restarts at every block, and so do the audit's. 500 of the audit's were clean.
 Those have no restores, which were only read, beside the existing test that a statement replaces the shares.
 
 A holder who lacks initial margin at the backed share can close only within 0.25% of the mark, as in any doubt. That stays, since a worse price could pass the missing share to a second account.
+
+## One rule
+
+**The signers' word stops an account, and never liquidates it.** It covers locks and the cash from their seizure alike, for orders and for withdrawals.
+
+So a position from before a true shortage is liquidated late. A false report gives the venue the same blocks, and the promise is that it liquidates nobody. Only somebody else can tell the two apart.
+Believing the share after a notice period would let lying signers liquidate every holder by waiting, unless the operators act. It is safer that they must act to liquidate, and they already can, by raising the haircut.
 
 ## What it costs
 
@@ -74,4 +81,3 @@ The frozen venues matched on `Doubt` with no wildcard, so three of their matches
 ## What is left
 
 - A proof says only that the asset is in doubt, and not by what share.
-- A settlement waits for some asset that is not in doubt, so a venue with one asset pays no funding while its reserve is short.
