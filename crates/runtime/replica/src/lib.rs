@@ -36,6 +36,7 @@ mod monitor;
 mod node;
 mod notices;
 pub mod observer;
+mod payments;
 mod peers;
 mod pulls;
 mod records;

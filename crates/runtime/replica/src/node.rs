@@ -15,6 +15,7 @@ use wire::{
 use crate::anchor::Anchor;
 use crate::execute::Head;
 use crate::metrics::Metrics;
+use crate::payments::Payments;
 use crate::pulls::Pulls;
 use crate::reports::Reports;
 use crate::stamps::Stamps;
@@ -44,6 +45,7 @@ pub struct Node {
     pub anchor: Anchor,
     pub stamps: Arc<Stamps>,
     pub reports: Reports,
+    pub payments: Payments,
     pub fingerprints: watch::Sender<fingerprint::Recent>,
     pub metrics: Arc<Metrics>,
 }

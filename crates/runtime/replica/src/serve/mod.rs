@@ -6,6 +6,7 @@ mod evidence;
 mod exports;
 pub mod feeds;
 mod forwarding;
+mod gate;
 mod handler;
 mod link_relays;
 mod listener;

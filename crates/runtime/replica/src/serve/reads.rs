@@ -20,7 +20,7 @@ use wire::{
     BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, View,
 };
 
-use super::{Reply, Server};
+use super::{Reply, Server, gate};
 use crate::execute::{LiveState, Reader};
 use crate::metrics::Stage;
 use crate::node::Node;
@@ -127,8 +127,10 @@ impl Reads {
 /// Starts the tasks behind a replica's queries and snapshots.
 pub fn start_reads(node: &Arc<Node>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
-    let reads = Reads { linearizable, ..start_desk(node.clone(), reader, tasks) };
-    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone()));
+    let (gate_reads, for_copies) = mpsc::unbounded_channel();
+    let reads = Reads { linearizable, ..start_desk(node.clone(), reader.clone(), tasks) };
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone(), gate_reads));
+    tasks.spawn(gate::await_copies(node.clone(), reader, for_copies, reads.committed.clone()));
     reads
 }
 
@@ -180,12 +182,14 @@ async fn pass_barriers(
     node: Arc<Node>,
     mut reads: UnboundedReceiver<Read>,
     desk: UnboundedSender<Read>,
+    gate_reads: UnboundedSender<Read>,
 ) {
     let mut batch = vec![];
     while reads.recv_many(&mut batch, usize::MAX).await > 0 {
         let passed = node.barrier().await;
         for read in std::mem::take(&mut batch) {
             match &passed {
+                Ok(()) if read.query == Query::Gate => _ = gate_reads.send(read),
                 Ok(()) => _ = desk.send(read),
                 Err(refusal) => read.refuse(refusal.clone()),
             }
@@ -290,13 +294,16 @@ impl Desk {
 
 fn send(server: &dyn Server, answered: impl Iterator<Item = Ready>) {
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
-        let (at, answer) = match answer {
+        let (at, mut answer) = match answer {
             Ok((at, answer)) => (at, answer()),
             Err(refusal) => {
                 read.refuse(refusal);
                 continue;
             }
         };
+        if let Ok(View::Gate(Some(gate))) = &mut answer {
+            server.withhold_payments(at, gate);
+        }
         match (answer, &read.purpose) {
             // A gateway must see this one, to turn to another replica.
             (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal),

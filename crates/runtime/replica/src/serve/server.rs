@@ -2,7 +2,7 @@
 
 use host::Host;
 use tokio::sync::watch;
-use wire::{Refusal, Stamp};
+use wire::{BlockInfo, GateView, Refusal, Stamp};
 
 use crate::Config;
 use crate::execute::Head;
@@ -22,6 +22,9 @@ pub trait Server: Send + Sync + 'static {
 
     /// Its estimate of the ledger's clock.
     fn likely_stamp(&self) -> Stamp;
+
+    /// Leaves out of a gate the payments that must not be made yet. Nobody pays on an observer's word.
+    fn withhold_payments(&self, _at: BlockInfo, _gate: &mut GateView) {}
 
     /// The boot-time clock, in microseconds.
     fn now(&self) -> u64 {
@@ -52,5 +55,9 @@ impl Server for Node {
 
     fn likely_stamp(&self) -> Stamp {
         Node::likely_stamp(self)
+    }
+
+    fn withhold_payments(&self, at: BlockInfo, gate: &mut GateView) {
+        self.withhold_uncopied(at, gate);
     }
 }

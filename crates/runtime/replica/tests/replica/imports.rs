@@ -13,6 +13,7 @@ const SHARED: &[&str] = &[
     "fingerprint",
     "limits",
     "metrics",
+    "payments",
     "pulls",
     "reports",
 ];
