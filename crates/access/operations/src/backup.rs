@@ -22,6 +22,7 @@ use wire::{
 };
 
 use crate::log_tail::{self, Tail};
+use crate::payments::GateLoss;
 use crate::staging::{Staging, is_staging};
 use crate::{Error, Result, files, rehearsal};
 
@@ -103,6 +104,7 @@ pub struct Restored {
     pub warning: Option<String>,
     /// Any of these that was replaced after the backup has its power back.
     pub authorities: Vec<Authority>,
+    pub gate: GateLoss,
 }
 
 /// A key that has power over a ledger.
@@ -113,11 +115,14 @@ pub struct Authority {
 }
 
 /// Copies `backup` into `data`, which must be new or empty. It may be a mount point or a link.
+///
+/// Refuses a backup that may lack a gate's payments, unless it lacks at most `debts_accepted`.
 pub async fn restore<R: Rules>(
     ledger: &client::Ledger,
     deployment: &Deployment,
     backup: &Path,
     data: &Path,
+    debts_accepted: Option<usize>,
 ) -> Result<Restored> {
     let (host, is_new) = (Host::real(), !data.exists());
     require_empty(data)?;
@@ -141,6 +146,13 @@ pub async fn restore<R: Rules>(
         // The file may list none of the replicas that run now. Notices may be out of date too, so both count.
         ledger.search_everywhere().await;
         require_stopped(ledger).await?;
+        let gate = match deployment.is_rehearsal() {
+            true => GateLoss::default(),
+            false => GateLoss::find(ledger, &copy.state).await,
+        };
+        if !gate.is_harmless() && debts_accepted.is_none_or(|most| gate.payments.len() > most) {
+            return Err(Error::LosesPayments(gate.into()));
+        }
         let skipped = consensus::skip_terms(&host, staged).await;
         drop(host.disk.remove_witness_folder(staged));
         skipped?;
@@ -150,6 +162,7 @@ pub async fn restore<R: Rules>(
             is_known_whole: copy.is_named,
             warning: copy.warning,
             authorities: authorities(&copy.state),
+            gate,
         })
     };
     restored.await.inspect_err(|_| drop(is_new.then(|| fs::remove_dir(data))))

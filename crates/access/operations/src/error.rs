@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use wire::{Key, Refusal};
 
+use crate::payments::GateLoss;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +40,11 @@ pub enum Error {
         "nothing was restored, because {0} is running: it has a leader, or three sound replicas that can elect one. A replica that lost its disk needs only an empty folder. To rehearse, use the file that `tidewater operator plan-rehearsal` writes"
     )]
     StillRunning(String),
+    #[error(
+        "nothing was restored, because that could pay the same units twice.\n{0}Start every observer, give the newest one's folder to `tidewater operator backup` as --data, and restore the result. To restore this backup all the same, add --accept-debts {count}",
+        count = .0.payments.len()
+    )]
+    LosesPayments(Box<GateLoss>),
 }
 
 impl Error {
@@ -53,6 +60,7 @@ impl Error {
             Self::Altered(_) | Self::Uninvited(_) => "deployment_altered",
             Self::BadBackup { .. } => "bad_backup",
             Self::StillRunning(_) => "still_running",
+            Self::LosesPayments(_) => "loses_payments",
         }
     }
 

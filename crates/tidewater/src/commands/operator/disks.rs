@@ -48,6 +48,10 @@ pub struct Restore {
     /// The replica's data folder, which must be new or empty
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Go on although the backup lacks up to this many of a gate's payments, or an observer cannot say
+    /// how many. Without it, `restore` names them and refuses
+    #[arg(long, value_name = "COUNT")]
+    accept_debts: Option<usize>,
 }
 
 /// Write a deployment file for rehearsing a restore on spare machines, cut off from the real ones
@@ -108,14 +112,14 @@ fn warn(backup: &Path, warning: Option<&str>) {
 
 impl Restore {
     pub async fn run(self, output: Output) -> Outcome {
-        let Self { backup, data, .. } = &self;
+        let (Self { backup, data, .. }, debts) = (&self, self.accept_debts);
         let (client, ledger) = self.ledger.open()?;
         let (deployment, name) = (client.deployment(), ledger.name());
-        let Restored { last, is_known_whole, warning, authorities } = match ledger.id() {
+        let Restored { last, is_known_whole, warning, authorities, gate } = match ledger.id() {
             LedgerId::VENUE => {
-                backup::restore::<Versioned>(&ledger, deployment, backup, data).await?
+                backup::restore::<Versioned>(&ledger, deployment, backup, data, debts).await?
             }
-            _ => backup::restore::<Collateral>(&ledger, deployment, backup, data).await?,
+            _ => backup::restore::<Collateral>(&ledger, deployment, backup, data, debts).await?,
         };
         warn(backup, warning.as_deref());
         if !is_known_whole {
@@ -128,6 +132,14 @@ impl Restore {
                 data.display()
             );
         }
+        if !gate.is_harmless() {
+            eprint!("warning: {gate}");
+        }
+        if gate.lacks_gate {
+            eprintln!(
+                "warning: the backup is from before the gate, so set that again before the repair"
+            );
+        }
         let keys = authorities.iter().map(|it| [it.role.clone(), it.key.to_string()]);
         let text = format!(
             "{} holds {name} up to block {}, with these keys in force:\n\n{}\n\n\
@@ -137,7 +149,7 @@ impl Restore {
             last.number,
             table(["ROLE", "KEY"], keys)
         );
-        output.show(&json!({ "ledger": name, "last": last, "known_whole": is_known_whole, "warning": warning, "authorities": authorities }), text)
+        output.show(&json!({ "ledger": name, "last": last, "known_whole": is_known_whole, "warning": warning, "authorities": authorities, "gate": gate }), text)
     }
 }
 
