@@ -18,6 +18,8 @@ use crate::{Config, Member, Position, Saved, Seat, StartError};
 pub(crate) const OVERRIDE: &str = "override";
 /// Present from a backup's first start until it has caught up. Its vote is marked only until it has a floor.
 pub(crate) const RESTORED: &str = "restored";
+/// Every ledger has this file, from the end of its founding on.
+const SNAPSHOT: &str = "snapshot";
 /// How much of the log is searched at a time.
 const SEARCH_BYTES: u64 = 8 << 20;
 
@@ -28,6 +30,11 @@ const SEARCH_BYTES: u64 = 8 << 20;
 pub async fn found(host: &Host, config: &Config, genesis: Vec<u8>) -> Result<(), StartError> {
     config.check()?;
     crate::require_own_folder(host, config).await?;
+    // A file that cannot be read looks like none, and opening the store could set it aside.
+    let (disk, path) = (host.disk.clone(), config.folder.clone());
+    if host.compute(move || disk.folder(&path)?.list()).await?.iter().any(|it| it == SNAPSHOT) {
+        return Err(StartError::AlreadyFounded(config.folder.clone()));
+    }
     let options = store::Options::default();
     let (store, _) = Store::open_for(host, &config.folder, Some(owner(config)), options).await?;
     let founded = async {
