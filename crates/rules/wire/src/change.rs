@@ -37,6 +37,20 @@ changes! {
 
     // The collateral ledger and its gate.
     V7 {
+        /// A debt from a restore takes back the redemptions that wait for its owner's family.
+        DebtsCancelRedemptions,
+        /// A debt from a restore first takes the liens that are too near their expiry to back new risk.
+        DebtsTakeExpiringLiens,
+        /// Units that a debt will burn do not count toward the allowance.
+        DebtsLeaveRoom,
+        /// A payment of an asset that the ledger does not list is nobody's debt.
+        DebtsNeedListedAssets,
+        /// A new gate of a ledger that was ever restored begins with a recovery.
+        NewGatesRecover,
+        /// Operators can reopen a restored ledger while its gate goes on recovering.
+        ReopeningWithoutGate,
+        /// A repair does not make the ledger forget since when the venue has known of overtime.
+        RepairKeepsOvertime,
     }
 
     // The ledger's frame.
