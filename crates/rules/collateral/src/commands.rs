@@ -100,6 +100,7 @@ impl Collateral {
             Action::FundPool { asset, amount } => {
                 self.require_room(context)?;
                 require_sent_since_restore(context, by_deadline)?;
+                self.require_unrevived(context, signer, asset)?;
                 self.funds.fund_pool(context, signer, asset, amount)?;
                 self.drop_keeper_if_empty(signer, asset);
                 context.send(LedgerId::VENUE, Message::PoolFunded { asset, amount });
@@ -145,6 +146,7 @@ impl Collateral {
         amount: Amount,
     ) -> Result<(), Refusal> {
         to.check_usable()?;
+        self.require_unrevived(context, from, asset)?;
         if context.version != Version::V1 {
             self.funds.require_free(from, asset, amount)?;
             self.funds.holders.check_transfer(from, to, asset, amount)?;
@@ -177,6 +179,7 @@ impl Collateral {
         asset: AssetId,
         amount: Amount,
     ) -> Result<(), Refusal> {
+        self.require_unrevived(context, payer, asset)?;
         self.funds.require_free(payer, asset, amount)?;
         if payer != owner {
             self.funds.holders.check_command(payer, asset, context.block.stamp)?;

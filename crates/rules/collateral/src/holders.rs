@@ -144,6 +144,11 @@ impl Holders {
         Some((row, self.get(owner, asset).held.0 / self.command_cost(asset).0.max(1)))
     }
 
+    /// Its free and locked units.
+    pub fn held(&self, owner: Key, asset: AssetId) -> Amount {
+        self.get(owner, asset).held
+    }
+
     pub fn holds(&self, owner: Key, asset: AssetId) -> bool {
         self.get(owner, asset).held > Amount::ZERO
     }

@@ -26,7 +26,7 @@ pub(crate) struct Endings {
 enum Phase {
     /// Overtime will be this long.
     Before(Span),
-    /// The venue was `told` at this height, and has been known to run version 6 ever since.
+    /// The venue was `told` at this height.
     Begun { overtime: Overtime, told: Option<Height> },
 }
 
@@ -89,11 +89,15 @@ impl Collateral {
         }
     }
 
-    /// Tells the venue again whenever it has newly proved that it runs version 6, as after a repair.
+    /// Tells the venue once it has proved that it runs version 6.
     pub(crate) fn announce_overtime(&mut self, context: &mut Context) {
         if let Phase::Begun { overtime, told } = &mut self.endings.phase {
             let was_told = told.is_some();
-            *told = venue_knows_overtime(context).then(|| told.unwrap_or(context.block.height));
+            // A repair's statement names the overtime and each lien in it, and no venue is repaired
+            // under older rules than those that close a restored ledger.
+            let knows = venue_knows_overtime(context)
+                || was_told && context.version.has(Change::RepairKeepsOvertime);
+            *told = knows.then(|| told.unwrap_or(context.block.height));
             let is_open = context.peers.iter().all(|it| it.state == LinkState::Open);
             if told.is_some() && !was_told && is_open && overtime.heights > 0 {
                 context.send(LedgerId::VENUE, Message::Overtime { overtime: *overtime });

@@ -69,9 +69,20 @@ impl<R: Rules> Ledger<R> {
         abandoned: &[LedgerId],
     ) -> Result<(), Refusal> {
         Refusal::unless(self.closed, "this ledger is not closed")?;
-        self.require_recovered()?;
+        // A ledger's own number stands for its gate.
+        let is_gate = |it: &LedgerId| {
+            *it == self.gate().ledger
+                && *it != LedgerId::VENUE
+                && self.version.has(Change::ReopeningWithoutGate)
+        };
+        if !abandoned.iter().any(is_gate) {
+            self.require_recovered()?;
+        }
         Refusal::unless_within("abandoned ledgers", abandoned.len(), COLLATERAL_LEDGERS_MAX)?;
-        abandoned.iter().try_for_each(|peer| self.link_index(*peer).map(drop))?;
+        abandoned
+            .iter()
+            .filter(|it| !is_gate(it))
+            .try_for_each(|peer| self.link_index(*peer).map(drop))?;
         if self.gate().ledger == LedgerId::VENUE {
             let known = self.links.len() as u16 + 1;
             let cause = format_args!("the venue has forgotten ledger {known}; add it again first");

@@ -35,7 +35,8 @@ impl<R: Rules> Ledger<R> {
     }
 
     pub(crate) fn require_recovered(&self) -> Result<(), Refusal> {
-        Refusal::unless(!self.rules.is_recovering(), "the gate has yet to recover from the restore")
+        let waits = self.closed && self.rules.is_recovering();
+        Refusal::unless(!waits, "the gate has yet to recover from the restore")
     }
 
     /// A command that is too late may have run in blocks that a restore lost, and reached another

@@ -68,6 +68,7 @@ struct Stock {
 #[derive(Default)]
 struct Changed {
     is_v1: bool,
+    version: Version,
     stamp: Stamp,
     /// Balances and pools as they were before it.
     free: BTreeMap<(Key, AssetId), Wide>,
@@ -153,6 +154,7 @@ impl Collateral {
         let events = &block.record.effects.events;
         let Block { version, stamp, .. } = block.record.block;
         (self.changed.is_v1, self.changed.stamp) = (version == Version::V1, stamp);
+        self.changed.version = version;
         self.counts_payouts &= version != Version::V1;
         self.begin_overtime(version);
         self.check_announced_overtime(&block.record.effects.sent, out);

@@ -10,14 +10,15 @@ use crate::tape::{Tape, change};
 use crate::world::*;
 use crate::wrong_venues::{catches, long_and_short};
 
-struct Gated {
-    world: World,
-    outside: Outside,
+pub struct Gated {
+    pub world: World,
+    pub outside: Outside,
+    pub fee: Amount,
 }
 
 impl Gated {
     /// "short" has gained 500 from "long", and has no lien on the gate's ledger.
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut world = long_and_short(Version::CURRENT, |_| ());
         world.marks[0] = Price::whole(95);
         world.lock(&trader("long"), COINS, 1_000, Span::hours(2));
@@ -26,30 +27,30 @@ impl Gated {
         let lien = LienId { ledger: FIRST, serial: 2 };
         world.run(VENUE, &trader("short"), Action::Release { lien, amount: None }).unwrap();
         world.pass(3);
-        let mut gated = Self { world, outside: Outside::default() };
+        let mut gated = Self { world, outside: Outside::default(), fee: Amount::whole(1) };
         gated.outside.held.insert(DOLLARS, Amount::whole(51_100));
         gated.confirm();
         gated.redeem("short", 49_999);
         gated
     }
 
-    /// Two of three signers must agree, and a redemption costs 1.
-    fn confirm(&mut self) {
+    /// Two of three signers must agree.
+    pub fn confirm(&mut self) {
         let mut terms = gate_terms(&self.world.tape.deployment.assets[0], 3, Amount::whole(9_000));
-        (terms.assets[0].fee, terms.fees_to) = (Amount::whole(1), Some(trader("carrier").public()));
+        (terms.assets[0].fee, terms.fees_to) = (self.fee, Some(trader("carrier").public()));
         self.world
             .operate(FIRST, Operation::SetGate { terms: terms.into(), cursor: None })
             .unwrap();
     }
 
-    fn gate(&self) -> GateView {
+    pub fn gate(&self) -> GateView {
         let Ok(View::Gate(Some(gate))) = self.world.collateral[0].query(&Query::Gate) else {
             panic!()
         };
         *gate
     }
 
-    fn run_bridge(&mut self, pays: bool) {
+    pub fn run_bridge(&mut self, pays: bool) {
         loop {
             self.gate().slots.iter().for_each(|it| self.outside.approve(it));
             while self.outside.use_slot(0, pays) {}
@@ -67,7 +68,7 @@ impl Gated {
         self.run_bridge(true);
     }
 
-    fn deposit_and_lock(&mut self, name: &str, whole: u64) -> LienId {
+    pub fn deposit_and_lock(&mut self, name: &str, whole: u64) -> LienId {
         self.deposit(trader(name).public(), whole);
         let (amount, life) = (Amount::whole(whole), Span::hours(2));
         match self.world.run(FIRST, &trader(name), Action::Lock { asset: DOLLARS, amount, life }) {
@@ -85,6 +86,18 @@ impl Gated {
     fn redeem(&mut self, name: &str, whole: u64) {
         self.ask_to_redeem(name, whole);
         self.run_bridge(true);
+    }
+
+    fn pay_in_lost_blocks(&mut self, owner: Key, whole: u64) {
+        let (asset, amount, to) = (DOLLARS, Amount::whole(whole), "a bank".into());
+        let purpose =
+            SlotPurpose::Pay { redemption: Redemption { id: 99, owner, asset, amount, to } };
+        self.outside.approve(&GateSlot {
+            slot: self.outside.next_slot,
+            purpose,
+            endorsements: vec![],
+        });
+        self.outside.use_slot(0, true);
     }
 
     fn pay_out(&mut self, whole: i128) {
@@ -107,14 +120,14 @@ impl Gated {
         self.world.repair(FIRST, NO_LIMIT);
     }
 
-    fn cash(&self, account: Key) -> Usd {
+    pub fn cash(&self, account: Key) -> Usd {
         let Ok(View::Margin(margin)) = self.world.venue.query(&Query::Margin { account }) else {
             panic!()
         };
         margin.cash
     }
 
-    fn free(&self, owner: Key) -> Amount {
+    pub fn free(&self, owner: Key) -> Amount {
         let holdings = self.world.collateral[0].query(&Query::Holdings { owner });
         let Ok(View::Holdings(Holdings { balances, .. })) = holdings else {
             panic!("{holdings:?}")
@@ -448,4 +461,43 @@ fn parking_more_than_a_report_can_count_leaves_no_reserve_short() {
     gated.world.pass(3);
     gated.outside.held.insert(DOLLARS, Amount(u64::MAX));
     assert_eq!((gated.short(), gated.doubt()), (Amount::ZERO, None));
+}
+
+#[test]
+fn a_debt_takes_back_a_waiting_redemption_and_then_a_lien_that_is_about_to_expire() {
+    let mut gated = Gated::new();
+    let ann = trader("ann");
+    gated.deposit(ann.public(), 1_000);
+    for (whole, seconds) in [(300, 3_600), (200, 6)] {
+        let (amount, life) = (Amount::whole(whole), Span::seconds(seconds));
+        gated.world.run(FIRST, &ann, Action::Lock { asset: DOLLARS, amount, life }).unwrap();
+    }
+    gated.ask_to_redeem("ann", 499);
+    let backup = gated.world.back_up(FIRST);
+    gated.pay_in_lost_blocks(ann.public(), 599);
+    // It fits the allowance only once her liens have paid.
+    gated.outside.deposit(DOLLARS, trader("bob").public(), Amount::whole(7_300));
+    gated.recover_from(&backup);
+    assert_eq!([gated.short(), gated.gate().books[0].unpaid], [Amount::ZERO; 2]);
+}
+
+#[test]
+fn a_gate_that_recovers_on_an_open_ledger_is_followed() {
+    let mut gated = Gated::new();
+    gated.deposit_and_lock("ann", 100);
+    let backup = gated.world.back_up(FIRST);
+    gated.pay_in_lost_blocks(trader("ann").public(), 60);
+    gated.world.restore(&backup);
+    gated.confirm();
+    gated.world.outlast_old_commands();
+    let reopening = gated.world.collateral[0].plan_reopening(&[VENUE, FIRST]);
+    gated.world.operate(FIRST, reopening).unwrap();
+    gated.world.repair(FIRST, NO_LIMIT);
+    gated.run_bridge(true);
+    gated.world.pass(3);
+    assert_eq!((gated.gate().progress.phase, gated.short()), (GatePhase::Open, Amount::whole(60)));
+    gated.world.operate(FIRST, Operation::SuspendLink { peer: VENUE }).unwrap();
+    gated.world.pass(3);
+    gated.world.repair(FIRST, NO_LIMIT);
+    assert_eq!(gated.short(), Amount::ZERO);
 }

@@ -10,6 +10,7 @@ mod extremes;
 mod falls;
 mod false_alarms;
 mod gate;
+mod gate_restores;
 mod honest;
 mod losses;
 mod margin_to_free;

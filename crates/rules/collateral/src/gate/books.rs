@@ -9,7 +9,7 @@ const BACKED_STEP: Rate = Rate(100);
 /// Signers can report any number of the largest deposits, so the sums that they raise are wide.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Books {
-    credited: Amount,
+    pub credited: Amount,
     burned: Amount,
     pub parked: i128,
     pub unpaid: Amount,

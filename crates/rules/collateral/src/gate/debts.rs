@@ -4,19 +4,21 @@
 //! assignment may yet bring it. It then comes from the first of these that has it:
 //!
 //! 1. The free units of the owner and of its relatives, since one key moves units between them.
-//! 2. The owner's liens.
-//! 3. The pool. That counts as a payout, so the venue takes it from the owner's cash and does not pay
+//! 2. Their redemptions that wait, which are refunded for this.
+//! 3. The owner's liens. Those that are about to expire go first, since the venue may have returned them.
+//! 4. The pool. That counts as a payout, so the venue takes it from the owner's cash and does not pay
 //!    again for a payout that was already redeemed. Its operators can charge a shortfall to a relative.
-//! 4. The relatives' liens, which may back other positions, and so pay only what would leave the reserve short.
+//! 5. The relatives' liens, which may back other positions, and so pay only what would leave the reserve short.
 //!
-//! The link is frozen while there is any debt, and the statement tells the venue what the liens hold.
+//! The link is frozen when a lien pays, and the statement tells the venue what the liens hold.
 
 use std::collections::BTreeMap;
 
-use wire::{Amount, AssetId, GATE_DEBTS_MAX, GateEntryKind, Key, LienChange};
+use ledger::Context;
+use wire::{Amount, AssetId, GATE_DEBTS_MAX, GateEntryKind, Key, LienChange, Refusal};
 
 use super::books::clamp;
-use super::{Change, Subject};
+use super::{Change, Gate, Subject};
 
 /// Who owes, and in what.
 type Debtor = (Key, AssetId);
@@ -28,7 +30,39 @@ fn family_of((owner, asset): &(Key, AssetId)) -> Family {
     (owner.family().to_vec(), *asset)
 }
 
+impl Gate {
+    pub(super) fn family_owes(&self, owner: Key, asset: AssetId) -> bool {
+        let mut first = Key([0; 32]);
+        first.0[..owner.family().len()].copy_from_slice(owner.family());
+        let debtors = self.debts.range((first, AssetId(0))..).map(|(debtor, _)| debtor);
+        let mut family = debtors.take_while(|it| it.0.family() == owner.family());
+        family.any(|it| it.1 == asset && it.0.is_related_to(&owner))
+    }
+
+    /// Only a closed ledger can settle its debts at once, so an open one takes no more until a repair.
+    pub(super) fn require_room_for_debts(
+        &self,
+        context: &Context,
+        more: usize,
+    ) -> Result<(), Refusal> {
+        let is_full = self.is_recovering() && self.debts.len() + more > GATE_DEBTS_MAX;
+        if is_full && !context.closed { Err(Refusal::AwaitingRepair) } else { Ok(()) }
+    }
+}
+
 impl Change<'_> {
+    /// A debt in another ledger's asset would be in every later statement, and the venue would refuse those.
+    pub(super) fn can_be_owed(&self, asset: AssetId) -> bool {
+        self.ledger.funds.supply(asset).is_ok()
+            || !self.context.version.has(wire::Change::DebtsNeedListedAssets)
+    }
+
+    /// How much of the debts their owners' own units will pay.
+    pub(super) fn held_by_debtors(&self, asset: AssetId) -> Amount {
+        let debts = self.gate.debts.iter().filter(|(debtor, _)| debtor.1 == asset);
+        debts.map(|(it, debt)| self.ledger.funds.holders.held(it.0, asset).min(*debt)).sum()
+    }
+
     pub(super) fn add_debt(&mut self, owner: Key, asset: AssetId, amount: Amount) {
         let debt = self.gate.debts.entry((owner, asset)).or_default();
         *debt = clamp(debt.wide() + amount.wide());
@@ -53,11 +87,22 @@ impl Change<'_> {
         }
         let debts = std::mem::take(&mut self.gate.debts);
         let families = self.families_of(&debts);
+        let mut waiting = BTreeMap::<Family, Vec<(Key, u64)>>::new();
+        for it in self.gate.queued.values().rev() {
+            waiting.entry(family_of(&(it.owner, it.asset))).or_default().push((it.owner, it.id));
+        }
         for (debtor @ (owner, asset), mut left) in debts {
+            // A relative's debt may have refunded one of its redemptions.
+            left -= self.burn_free(owner, debtor, left);
             let family = families[&family_of(&debtor)].iter().copied();
             let relatives = family.filter(|it| *it != owner && it.is_related_to(&owner));
             for relative in relatives.clone() {
                 left -= self.burn_free(relative, debtor, left);
+            }
+            if let Some(waiting) = waiting.get(&family_of(&debtor))
+                && self.context.version.has(wire::Change::DebtsCancelRedemptions)
+            {
+                left -= self.burn_redeemed(waiting, debtor, left);
             }
             left -= self.burn_locked(owner, debtor, left);
             let pool = self.ledger.funds.supply(asset).map_or(Amount::ZERO, |it| it.pool);
@@ -70,18 +115,22 @@ impl Change<'_> {
         }
     }
 
-    /// The holders in each debtor's family, with isolated accounts last. No index leads from a
+    /// The holders and redeemers in each debtor's family, with isolated accounts last. No index leads from a
     /// sub-account to its parent, so this reads every holder once, as the statement reads every lien.
     fn families_of(&self, debts: &BTreeMap<Debtor, Amount>) -> BTreeMap<Family, Vec<Key>> {
         let empty = debts.keys().map(|debtor| (family_of(debtor), vec![]));
         let mut families = BTreeMap::from_iter(empty);
         if !families.is_empty() {
-            for holding @ (holder, _) in self.ledger.funds.holders.holdings() {
-                families.entry(family_of(holding)).and_modify(|it| it.push(*holder));
+            let redeemers = self.gate.queued.values().map(|it| (it.owner, it.asset));
+            for holding in self.ledger.funds.holders.holdings().copied().chain(redeemers) {
+                families.entry(family_of(&holding)).and_modify(|it| it.push(holding.0));
             }
         }
         let order = |it: &Key| (it.as_sub_account().is_some_and(|it| it.market.is_some()), *it);
-        families.values_mut().for_each(|it| it.sort_unstable_by_key(order));
+        for family in families.values_mut() {
+            family.sort_unstable_by_key(order);
+            family.dedup();
+        }
         families
     }
 
@@ -97,11 +146,32 @@ impl Change<'_> {
         amount
     }
 
+    /// The same from the redemptions of its family that are `waiting`: its own first, and the newest first.
+    fn burn_redeemed(&mut self, waiting: &[(Key, u64)], debtor: Debtor, most: Amount) -> Amount {
+        let (mut lacking, owner) = (most, debtor.0);
+        let own = waiting.iter().filter(|it| it.0 == owner);
+        let others = waiting.iter().filter(|it| it.0 != owner && it.0.is_related_to(&owner));
+        for &(payer, id) in own.chain(others) {
+            if lacking == Amount::ZERO {
+                break;
+            }
+            let Some(it) = self.gate.queued.remove(&id) else { continue };
+            self.gate.books(it.asset).unpaid -= it.amount;
+            self.post(GateEntryKind::RedemptionRefunded, Subject::redemption(&it), it.amount);
+            lacking -= self.burn_free(payer, debtor, lacking);
+        }
+        most - lacking
+    }
+
     /// The same from its liens, oldest first.
     fn burn_locked(&mut self, payer: Key, debtor @ (_, asset): Debtor, most: Amount) -> Amount {
         let mut lacking = most;
-        let liens = self.ledger.liens.owned_by(&payer).filter(|it| it.asset == asset);
-        let takings = Vec::from_iter(liens.map_while(|lien| {
+        let mut liens =
+            Vec::from_iter(self.ledger.liens.owned_by(&payer).filter(|it| it.asset == asset));
+        if self.context.version.has(wire::Change::DebtsTakeExpiringLiens) {
+            liens.sort_by_key(|it| self.ledger.require_seizable(self.context, it.expiry).is_ok());
+        }
+        let takings = Vec::from_iter(liens.into_iter().map_while(|lien| {
             let amount = lien.remaining.min(lacking);
             lacking -= amount;
             (amount > Amount::ZERO).then_some((lien, amount))

@@ -16,14 +16,11 @@ impl Change<'_> {
         let (deposit, owner) = (self.gate.progress.deposits, to.parse::<Key>().ok());
         let owner = owner.filter(|it| it.check_genuine().is_ok());
         let subject = Subject { owner, asset, number: Some(deposit), slot: None, reference };
-        let supply = self.ledger.funds.minted(asset);
         let cause = match (self.gate.terms.of(asset).copied(), owner) {
             (None, _) => ParkingCause::UngatedAsset,
             (Some(terms), _) if amount < terms.minimum.max(Amount(1)) => ParkingCause::TooSmall,
             (_, None) => ParkingCause::NoAccount,
-            (Some(terms), _)
-                if !self.gate.books(asset).has_room(supply, amount, terms.allowance) =>
-            {
+            (Some(terms), _) if !self.has_room(asset, amount, terms.allowance) => {
                 ParkingCause::PastAllowance
             }
             (_, Some(owner)) => {
@@ -36,6 +33,15 @@ impl Change<'_> {
         self.record(GateEntryKind::DepositParked, Subject { owner, ..subject }, amount);
         let (to, reference) = (to.to_owned(), reference.to_owned());
         self.gate.park(ParkedDeposit { deposit, asset, amount, to, reference, cause });
+    }
+
+    /// Units that the repair will burn had gone already, when lost blocks took this deposit.
+    fn has_room(&mut self, asset: AssetId, amount: Amount, allowance: Amount) -> bool {
+        let (supply, books) = (self.ledger.funds.minted(asset), self.gate.books(asset).clone());
+        books.has_room(supply, amount, allowance)
+            || self.context.version.has(wire::Change::DebtsLeaveRoom)
+                && books.has_room(supply - self.held_by_debtors(asset), amount, allowance)
+                && books.has_room(supply, amount, Amount::MAX)
     }
 }
 

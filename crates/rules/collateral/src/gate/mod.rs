@@ -45,7 +45,7 @@ pub(crate) struct Gate {
     queued: BTreeMap<u64, Redemption>,
     last_redemption: u64,
     parked: BTreeMap<(AssetId, u64), ParkedDeposit>,
-    /// There are none while the ledger is open.
+    /// They wait for the next repair.
     debts: BTreeMap<(Key, AssetId), Amount>,
     told: reserves::Told,
     /// Whether this block has changed it, so that more slots may be due.
@@ -56,9 +56,12 @@ pub(crate) struct Gate {
 impl Gate {
     fn new(context: &Context, terms: &GateTerms) -> Self {
         let restore = context.since_restore.map_or(0, |age| context.block.stamp.0 - age.0);
+        // The backup may be from before the gate was first set, even if the ledger has been reopened.
+        let may_be_lost = context.closed
+            || context.since_restore.is_some()
+                && context.version.has(wire::Change::NewGatesRecover);
         let progress = GateProgress {
-            // The backup may be from before the gate was first set.
-            phase: if context.closed { GatePhase::Unconfirmed } else { GatePhase::Open },
+            phase: if may_be_lost { GatePhase::Unconfirmed } else { GatePhase::Open },
             restore: Stamp(restore),
             cursor: 0,
             mark: String::new(),

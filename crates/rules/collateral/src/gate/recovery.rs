@@ -3,9 +3,12 @@
 //! The signers report the log again, which credits lost deposits once more and shows lost payments.
 //! Lost blocks may also have issued a window of slots past the log's end, so those are spent on
 //! nothing. Each lost payment is its owner's [debt](super::debts) until the repair.
+//!
+//! The ledger is closed meanwhile, unless the operators reopened it without the gate, or set the gate
+//! only afterwards. Then nothing is redeemed, and only the units that are in question cannot move.
 
 use ledger::Context;
-use wire::{GatePhase, Stamp};
+use wire::{Amount, AssetId, GatePhase, Key, Refusal, Stamp};
 
 use super::{Change, Gate};
 use crate::Collateral;
@@ -13,22 +16,42 @@ use crate::Collateral;
 impl Collateral {
     /// Must be called before a block makes its statement.
     pub(crate) fn begin_block_at_gate(&mut self, context: &mut Context) {
-        let Some(phase) = self.gate.as_ref().map(|it| it.progress.phase) else { return };
-        let (is_reopened, is_repaired) = (!context.closed, !context.repairs.is_empty());
+        let Some(gate) = &self.gate else { return };
+        let opens = gate.progress.phase == GatePhase::Recovered && !context.closed;
+        // The link is frozen in both cases, so liens can pay.
+        let settles = !context.repairs.is_empty() || opens && !context.abandoned.is_empty();
         if context.restored {
             self.change_gate(context, |Change { gate, context, .. }| {
                 gate.restore(context.block.stamp);
                 gate.announce(context);
             });
-        } else if phase == GatePhase::Recovered && (is_repaired || is_reopened) {
+        } else if opens || settles && !gate.debts.is_empty() {
             self.change_gate(context, |change| {
-                change.settle_debts();
-                if is_reopened {
+                if settles {
+                    change.settle_debts();
+                }
+                if opens {
                     change.gate.progress.phase = GatePhase::Open;
                     change.gate.announce(change.context);
                 }
             });
         }
+    }
+
+    /// Keeps units where they are on an open ledger, while they may be ones that were paid out already.
+    pub(crate) fn require_unrevived(
+        &self,
+        context: &Context,
+        owner: Key,
+        asset: AssetId,
+    ) -> Result<(), Refusal> {
+        let Some(gate) = self.gate.as_ref().filter(|_| !context.closed) else { return Ok(()) };
+        // The log has each deposit before the payment of its units.
+        let has_credited = || gate.books.get(&asset).is_some_and(|it| it.credited > Amount::ZERO);
+        if gate.progress.phase == GatePhase::Reading && has_credited() {
+            return Err(Refusal::CLOSED);
+        }
+        if gate.family_owes(owner, asset) { Err(Refusal::AwaitingRepair) } else { Ok(()) }
     }
 }
 

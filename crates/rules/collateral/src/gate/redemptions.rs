@@ -22,6 +22,10 @@ impl Collateral {
     ) -> Outcome {
         let gate = self.gate()?;
         let GateAsset { minimum, fee, .. } = gate.terms_of(asset)?;
+        if gate.progress.phase != GatePhase::Open {
+            return Err(Refusal::CLOSED);
+        }
+        self.require_unrevived(context, owner, asset)?;
         Refusal::unless(fee <= fee_max, format_args!("the fee is {fee}, which is over {fee_max}"))?;
         self.funds.require_free(owner, asset, amount)?;
         self.funds.require_free(owner, asset, amount + fee)?;
@@ -198,7 +202,7 @@ impl Change<'_> {
                 self.post(GateEntryKind::RedemptionRefunded, subject, amount);
                 self.collect_debt(owner, asset);
             }
-            (false, true) if is_recovering => {
+            (false, true) if is_recovering && self.can_be_owed(asset) => {
                 self.record(GateEntryKind::RedemptionForgotten, subject, amount);
                 self.add_debt(owner, asset, amount);
             }

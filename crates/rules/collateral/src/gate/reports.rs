@@ -17,6 +17,7 @@ impl Collateral {
     ) -> Outcome {
         self.gate()?.require_signer(signer)?;
         self.gate()?.require_next(report)?;
+        self.gate()?.require_room_for_debts(context, report.items.len())?;
         Ok(self.change_gate(context, |change| {
             let heard = change.gate.heard.iter_mut().filter(|it| it.signer == signer);
             heard.for_each(|it| it.heard_at = change.context.block.stamp);

@@ -136,3 +136,15 @@ fn an_overtime_past_seven_days_is_refused() {
     assert_eq!(check(Span::hours(7 * 24)), Ok(()));
     assert!(check(Span(Span::hours(7 * 24).0 + 1)).unwrap_err().to_string().contains("7days"));
 }
+
+#[test]
+fn a_lien_in_overtime_can_be_extended_after_a_repair() {
+    let mut world = World::of(&deployment(2));
+    let lien = world.lock(300, HOUR);
+    world.exchange();
+    world.home.wait(Span::hours(2));
+    world.home.operate(Operation::SuspendLink { peer: LedgerId::VENUE }).unwrap();
+    let half = world.home.plan_repair(LedgerId::VENUE, 1, Usd::ZERO);
+    world.home.operate(half).unwrap();
+    assert_eq!(code(world.ask(Action::Extend { lien, life: HOUR })), "ok");
+}

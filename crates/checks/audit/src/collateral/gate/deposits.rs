@@ -22,7 +22,12 @@ impl Collateral {
         let is_dust = terms.is_some_and(|it| amount < it.minimum || amount == Amount::ZERO);
         let owner = to.parse::<Key>().ok().filter(|it| !is_dust && it.check_genuine().is_ok());
         let outstanding = self.supply_of(asset) + gate.totals(asset).unpaid + wide(amount);
-        let credited = owner.filter(|_| terms.is_some_and(|it| outstanding <= wide(it.allowance)));
+        let has_room = |GateAsset { allowance, .. }| {
+            outstanding <= wide(allowance)
+                || outstanding - self.due_to_be_burned(gate, asset) <= wide(allowance)
+                    && outstanding <= wide(Amount::MAX)
+        };
+        let credited = owner.filter(|_| terms.is_some_and(has_room));
         let kind = credited.map_or(GateEntryKind::DepositParked, |_| GateEntryKind::Deposit);
         let (reference, blank) = (reference.to_owned(), entry(kind, Key::FUND, asset, amount));
         let due = GateEntry { owner, number: Some(number), reference: reference.clone(), ..blank };

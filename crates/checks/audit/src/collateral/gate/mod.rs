@@ -34,6 +34,9 @@ pub struct Gate {
     debts: BTreeMap<(Key, AssetId), Wide>,
     /// The short reserves, as the venue was last told.
     told: BTreeMap<AssetId, Rate>,
+    /// Whether this run of the audit has seen a restore, and no reopening since.
+    #[borsh(skip)]
+    is_closed: bool,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -72,6 +75,7 @@ impl Gate {
             parked,
             debts,
             told,
+            is_closed: false,
         }
     }
 

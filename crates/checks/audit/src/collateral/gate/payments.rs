@@ -8,7 +8,7 @@ use crate::collateral::Collateral;
 use crate::report::{Findings, require};
 use crate::wide::{ZERO, wide};
 
-fn about(kind: GateEntryKind, it: &Redemption) -> GateEntry {
+pub(super) fn about(kind: GateEntryKind, it: &Redemption) -> GateEntry {
     let (number, reference) = (Some(it.id), it.to.clone());
     GateEntry { number, reference, ..entry(kind, it.owner, it.asset, it.amount) }
 }
@@ -121,9 +121,11 @@ impl Collateral {
         let is_recovering = gate.progress.phase.is_recovering();
         let is_known = gate.unpaid.get(&id).is_some_and(|it| it.0 == *paid && it.1.is_none())
             && (is_recovering || issued == Some(id));
+        let can_be_owed = self.assets.contains_key(&asset)
+            || !self.changed.version.has(Change::DebtsNeedListedAssets);
         let kind = match (succeeded, is_known) {
             (true, true) => RedemptionPaid,
-            (true, false) if is_recovering => RedemptionForgotten,
+            (true, false) if is_recovering && can_be_owed => RedemptionForgotten,
             (true, false) => UnknownPayment,
             (false, true) => RedemptionRefunded,
             (false, false) => return,

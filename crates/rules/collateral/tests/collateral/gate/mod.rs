@@ -1,5 +1,6 @@
 //! A ledger with a gate, the outside books behind it, and its signers.
 
+mod debts;
 mod extremes;
 mod payments;
 mod random;
