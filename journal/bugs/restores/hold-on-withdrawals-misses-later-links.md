@@ -27,7 +27,9 @@ deployment file. It holds withdrawals for each that it has no link with, and acc
 
 **Since version 6,** the count is in the proposal that [reopens](../../closed-until-reopened.md) the venue, and the hold is for the links that it abandons.
 
-**What remains.** If the files of the proposer, every signer and the submitter all lack the ledger, the venue opens without it.
+**Since 0.6.0,** `restore` asks the venue's observers how many ledgers it had, and refuses a file that lacks one. The leader refuses a reopening that counts fewer than its own file.
+
+**What remains.** If no observer answers, and the files of the leader and of every operator lack the ledger, the venue opens without it. Nothing that is left at the venue then knows of that ledger.
 
 **Test.** `nothing_leaves_before_a_forgotten_ledger_is_added_again`, `no_order_of_the_operators_steps_pays_before_a_forgotten_ledger_is_decided`,
 `an_activation_in_the_middle_of_the_repairs_holds_withdrawals`, and on real processes `a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizures_back`.

@@ -24,4 +24,4 @@ A backup from a lone survivor can also end in blocks that never committed. No ru
 
 **Cost in version 5.** With the default deadline of 20 s, transfers are refused as `paused` for 40 s after a restore or an override, even once the link is repaired. The message names the restore.
 
-**Test.** `a_transfer_that_lost_blocks_refused_never_runs` and `an_order_that_lost_blocks_refused_never_runs`. Expected to fail: `a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced`.
+**Test.** `a_transfer_that_lost_blocks_refused_never_runs` and `an_order_that_lost_blocks_refused_never_runs`. Expected to fail: `with_no_observer_a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced`.

@@ -24,7 +24,7 @@ use wire::{
 use crate::log_tail::{self, Tail};
 use crate::payments::GateLoss;
 use crate::staging::{Staging, is_staging};
-use crate::{Error, Result, files, rehearsal};
+use crate::{Error, Result, files, observers, rehearsal};
 
 /// A running replica or standby may retire a file in the middle of a copy, which then looks damaged.
 const ATTEMPTS: u32 = 3;
@@ -146,6 +146,8 @@ pub async fn restore<R: Rules>(
         // The file may list none of the replicas that run now. Notices may be out of date too, so both count.
         ledger.search_everywhere().await;
         require_stopped(ledger).await?;
+        observers::require_no_forgotten_ledger(ledger, deployment, copy.state.links().len())
+            .await?;
         let gate = match deployment.is_rehearsal() {
             true => GateLoss::default(),
             false => GateLoss::find(ledger, &copy.state).await,

@@ -10,6 +10,7 @@ pub mod files;
 pub mod founding;
 mod log_tail;
 pub mod machine;
+mod observers;
 pub mod payments;
 pub mod proposal;
 pub mod rehearsal;

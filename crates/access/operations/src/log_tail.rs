@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use wire::BlockInfo;
 
 use crate::backup::{STATUS_WAIT, is_running};
+use crate::observers;
 
 /// How long a running ledger has to commit or replace a block. An election takes less.
 const DECISION_WAIT: Duration = Duration::from_secs(10);
@@ -22,7 +23,7 @@ pub(crate) enum Tail {
     Replaced,
     /// The ledger has gone on into a later term, and no longer has the records to tell.
     Outdated,
-    /// No replica that answers has gone past them, or the ledger has been restored since.
+    /// No replica or observer that answers has gone past them, or the ledger has been restored since.
     Unchecked,
 }
 
@@ -31,7 +32,11 @@ pub(crate) async fn judge(ledger: &client::Ledger, last: BlockInfo) -> Tail {
     let began = Instant::now();
     loop {
         let answers = Vec::from_iter(ledger.statuses(STATUS_WAIT).await.into_iter().flatten());
-        let newest = answers.iter().map(|it| (it.executed.term, it.executed.number)).max();
+        let mut blocks = Vec::from_iter(answers.iter().map(|it| it.executed));
+        if !is_running(&answers) {
+            blocks.extend(observers::last_blocks(ledger).await);
+        }
+        let newest = blocks.iter().map(|it| (it.term, it.number)).max();
         match newest.filter(|it| *it >= (last.term, last.number)) {
             Some((term, _)) if term == last.term => return Tail::Committed,
             Some((term, _)) if consensus::has_skipped(last.term, term) => return Tail::Unchecked,

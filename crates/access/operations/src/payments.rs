@@ -5,21 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
 
 use client::{Endpoint, Summary};
 use futures::future::join_all;
 use ledger::{Ledger, Rules};
 use serde::Serialize;
 use tokio::time::timeout;
-use wire::stream::{Consistency, Request, Response};
 use wire::{
-    Amount, AssetId, BlockInfo, Event, GateEntry, GateEntryKind, GateView, Key, LedgerId, Query,
-    Redemption, Restore, View,
+    Amount, AssetId, Event, GateEntry, GateEntryKind, GateView, Key, LedgerId, Query, Redemption,
+    Restore, View,
 };
 
-/// How long an observer has for each answer, which is enough for another continent.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+use crate::observers::{ANSWER_TIME_MAX, overview, query};
+
 /// A message names this many payments, and counts the rest.
 const NAMED_MAX: usize = 50;
 
@@ -148,8 +146,9 @@ impl Known<'_> {
         observer: &Endpoint,
         heard: &mut Heard,
     ) -> Option<bool> {
-        let (at, gate, restores) =
-            timeout(ANSWER_TIME_MAX, state_of(ledger, observer)).await.ok()??;
+        let (at, View::Gate(gate)) = query(ledger, observer, Query::Gate).await? else {
+            return None;
+        };
         let Some(gate) = gate else { return Some(true) };
         heard.has_gate = true;
         for &Redemption { id, owner, asset, amount, .. } in issued(&gate, self.next_slot) {
@@ -158,6 +157,7 @@ impl Known<'_> {
         if gate.progress.next_slot <= self.next_slot.max(gate.terms.first_slot) {
             return Some(true);
         }
+        let restores = overview(ledger, observer).await?.restores;
         let reader = ledger.summaries(self.last_shared(&restores), restores.last().copied());
         let (mut reader, mut is_whole) = (reader.only_from(observer.clone()), true);
         while reader.position() < at.number {
@@ -198,22 +198,4 @@ impl Known<'_> {
 /// The redemptions that have the slot `first`, or a later one.
 fn issued(gate: &GateView, first: u64) -> impl Iterator<Item = &Redemption> {
     gate.slots.iter().filter(move |it| it.slot >= first).filter_map(|it| it.purpose.redemption())
-}
-
-async fn state_of(
-    ledger: &client::Ledger,
-    observer: &Endpoint,
-) -> Option<(BlockInfo, Option<Box<GateView>>, Vec<Restore>)> {
-    let connection = ledger.connect(observer).await.ok()?;
-    let ask = async |query| match connection
-        .call(&Request::Query { query, consistency: Consistency::Committed })
-        .await?
-    {
-        Response::View { at, view } => Some((at, view)),
-        _ => None,
-    };
-    match (ask(Query::Gate).await?, ask(Query::Ledger).await?) {
-        ((at, View::Gate(gate)), (_, View::Ledger(it))) => Some((at, gate, it.restores)),
-        _ => None,
-    }
 }

@@ -11,10 +11,17 @@ use crate::Result;
 /// The least wait between two readings of the ledger's clock.
 const POLL: Duration = Duration::from_millis(50);
 
-/// The proposal that reopens `ledger`, without the links to the `abandoned` peers.
+/// The proposal that reopens `ledger`, without the links to the `abandoned` peers. The ledger's own
+/// number among those stands for its gate.
 pub async fn plan(client: &Client, ledger: &Ledger, abandoned: Vec<LedgerId>) -> Result<Operation> {
     let (name, links) = (ledger.name(), ledger.overview().await?.value.links);
     for peer in &abandoned {
+        if *peer == ledger.id() && ledger.gate_if_any().await?.is_some() {
+            let needed = Change::ReopeningWithoutGate.since().number();
+            let cause = format_args!("first propose `activate` for each version up to {needed}");
+            Refusal::unless(ledger.versions().await?.value.active >= needed, cause)?;
+            continue;
+        }
         let cause = format_args!("{name} has no link with {}", client.ledger(*peer)?.name());
         Refusal::unless(links.iter().any(|link| link.peer == *peer), cause)?;
     }
@@ -42,10 +49,11 @@ pub async fn require_activated(ledger: &Ledger) -> Result<()> {
     Ok(Refusal::unless(!needs_activation, cause)?)
 }
 
-/// Refuses to repair or reopen a ledger whose gate may still find payments that a restore lost.
+/// Refuses to repair or reopen a closed ledger whose gate may still find payments that a restore lost.
 pub async fn require_recovered(ledger: &Ledger) -> Result<()> {
     let is_recovering =
-        ledger.gate_if_any().await?.is_some_and(|it| it.progress.phase.is_recovering());
+        ledger.gate_if_any().await?.is_some_and(|it| it.progress.phase.is_recovering())
+            && ledger.reopening().await?.value.is_some();
     let name = ledger.name();
     let cause = format_args!(
         "the gate of {name} has yet to recover from the restore; `tidewater gate show --ledger {name}` \
@@ -61,7 +69,9 @@ pub async fn require_repaired(
     abandoned: &[LedgerId],
 ) -> Result<()> {
     let Some(Reopening { unrepaired, .. }) = ledger.reopening().await?.value else { return Ok(()) };
-    require_recovered(ledger).await?;
+    if !abandoned.contains(&ledger.id()) {
+        require_recovered(ledger).await?;
+    }
     let links = ledger.overview().await?.value.links;
     if ledger.id() == LedgerId::VENUE
         && let Some(forgotten) = client.ledgers().get(links.len() + 1)

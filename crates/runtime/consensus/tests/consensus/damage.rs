@@ -227,7 +227,20 @@ async fn a_read_error_that_passes_costs_a_majority_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_a_brief_one_in_the_file_of_holders() {
+async fn founding_again_during_a_read_error_changes_nothing() {
+    for prefix in ["data/log-", "data/snapshot-part-"] {
+        let (mut group, _) = stopped_group().await;
+        let files = fail_reads(&mut group, 1, prefix);
+        let before = group.machine(0).disk_image();
+        let refusal = group.found(0).await.unwrap_err();
+        files.iter().for_each(|(machine, path)| machine.make_readable(path));
+        assert!(group.machine(0).disk_image() == before, "{prefix}");
+        assert_eq!(refusal.code(), "already_founded");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_read_error_in_the_file_of_holders_costs_a_majority_nothing() {
     let (mut group, blocks) = stopped_group().await;
     let files = fail_reads(&mut group, 3, "data/holders");
     let pass = async {

@@ -95,6 +95,10 @@ pub enum Change {
         /// until that repair, or until `accept-shortfalls`
         #[arg(long, value_name = "LEDGER", value_delimiter = ',')]
         abandon: Vec<String>,
+        /// Go on while the gate is still recovering. Nothing is redeemed until it has, and a lost payment
+        /// that turns up later may leave the reserve short
+        #[arg(long)]
+        without_gate: bool,
     },
     /// Run the next version of the rules, once all five replicas support it. It cannot be undone
     #[command(after_help = "Example:\n  tidewater operator propose … activate 5")]
@@ -174,9 +178,18 @@ impl Change {
                 reopening::require_recovered(ledger).await?;
                 Operation::RepairLink { repair: Box::new(half) }
             }
-            Self::ReopenLedger { abandon } => {
-                let abandoned = abandon.iter().map(|name| ledger_named(client.deployment(), name));
-                reopening::plan(client, ledger, abandoned.collect::<Result<_, _>>()?).await?
+            Self::ReopenLedger { abandon, without_gate } => {
+                let named = abandon.iter().map(|name| ledger_named(client.deployment(), name));
+                let mut abandoned: Vec<_> = named.collect::<Result<_, _>>()?;
+                let name = ledger.name();
+                let cause = format_args!("{name} has no link with itself");
+                require(Refusal::unless(!abandoned.contains(&ledger.id()), cause))?;
+                if without_gate {
+                    let cause = format_args!("{name} has no gate");
+                    require(Refusal::unless(ledger.gate_if_any().await?.is_some(), cause))?;
+                    abandoned.push(ledger.id());
+                }
+                reopening::plan(client, ledger, abandoned).await?
             }
         })
     }
