@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use consensus::Seat;
-use wire::{KEYS, Operation, Refusal, Span, Stamp, Version};
+use wire::{Change, KEYS, LedgerId, Operation, QUORUM, Refusal, Span, Stamp, Version};
 
 use super::intake::Ready;
 use crate::execute::Head;
@@ -69,6 +69,16 @@ impl Activation {
     /// [`take_due`](Self::take_due).
     pub fn admit(&mut self, ready: Ready) -> Option<Ready> {
         let command = ready.command.command();
+        // Only a file can tell a restored venue of a ledger that its backup lacks.
+        if let Some(&Operation::Reopen { ledgers, .. }) = command.action.operation()
+            && self.node.config.ledger == LedgerId::VENUE
+            && usize::from(ledgers) < self.node.config.deployment.ledgers.len()
+        {
+            ready.reply.refuse(Refusal::invalid(
+                "the leader's deployment file lists more ledgers; propose it again with the newest file",
+            ));
+            return None;
+        }
         let saved = if command.is_saved() { self.version.require_saved_commands() } else { Ok(()) };
         let Err(too_new) = self.version.require_known(&command.action).and(saved) else {
             return Some(ready);
@@ -93,6 +103,9 @@ impl Activation {
     /// Raises the version if a proposal can run in a block with this `stamp`, and returns the
     /// commands that must then begin the block. No operation may be on its way to `head`.
     pub fn take_due(&mut self, head: &Head, stamp: Stamp, now: u64) -> Vec<Ready> {
+        if self.waiting.is_empty() {
+            self.leave_rules_that_reopen(head);
+        }
         self.waiting.retain(|it| {
             let verdict = head.gate.check_activation(it.command.signed(), &head.restores, stamp);
             verdict.map_err(|refusal| it.reply.refuse(refusal)).is_ok()
@@ -120,6 +133,25 @@ impl Activation {
             self.waiting.drain(..).for_each(|it| it.reply.refuse(refusal.clone()));
         }
         vec![]
+    }
+
+    /// Under versions before 6 a restored ledger opens by itself, too early. So it moves on to version 6
+    /// with no proposal, and with only three replicas, which may be all that a disaster has left.
+    fn leave_rules_that_reopen(&mut self, head: &Head) {
+        let is_due = head.is_closed
+            && head.version == self.version
+            && self.version < Change::ClosedUntilReopened.since();
+        let Some(next) = Version::try_from(self.version.number() + 1).ok().filter(|_| is_due)
+        else {
+            return;
+        };
+        let answers = self.answers.iter().flatten();
+        if self.node.config.options.version_max >= next
+            && answers.clone().count() >= QUORUM - 1
+            && answers.into_iter().all(|it| it.supports >= Some(next.number()))
+        {
+            self.version = next;
+        }
     }
 
     /// Asks the replicas to prepare, and describes those that have not said `since` that they have.

@@ -191,3 +191,21 @@ async fn a_saved_command_stays_out_of_the_log_until_version_6() {
     assert_refused(&group, &near.sign(&alice()), "version 6").await;
     assert_refused(&group, &far.sign(&alice()), "cannot run yet").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_ledger_of_older_rules_is_closed_with_no_proposal_and_three_replicas() {
+    for version in [Version::V4, Version::V5] {
+        let mut group = running(version, 1, HOME).await;
+        install(&mut group, 0..KEYS, Version::CURRENT).await;
+        pass(5_000).await;
+        assert_eq!(active(&group).await, version.number());
+        group.seats.iter_mut().for_each(crate::group::Seat::power_off);
+        for seat in &mut group.seats[..3] {
+            seat.start_restored().await;
+        }
+        until("it runs version 6", async || (active(&group).await == 6).then_some(())).await;
+        pass(120_000).await;
+        let transfer = group.run(&alice(), add(alice().public(), 1)).await;
+        assert_eq!((transfer.outcome, active(&group).await), (Err(Refusal::CLOSED), 6));
+    }
+}
