@@ -36,7 +36,7 @@ mod monitor;
 mod node;
 mod notices;
 pub mod observer;
-mod payments;
+pub mod payments;
 mod peers;
 mod pulls;
 mod records;

@@ -8,14 +8,16 @@ use consensus::Position;
 use host::Host;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use wire::Stamp;
+use wire::{Origin, Stamp};
 
 use super::{Copy, position_of};
 
 pub struct Metrics {
     host: Host,
+    origin: Origin,
     started: Stamp,
     /// The copy that a restore would use.
     complete: Mutex<Option<Arc<Copy>>>,
@@ -27,10 +29,20 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(host: Host) -> Self {
+    pub fn new(host: Host, origin: Origin) -> Self {
         let (complete, seeds, divergences, damaged, received_bytes, retained) = Default::default();
         let started = Stamp(host.clock.wall_micros());
-        Self { host, started, complete, seeds, divergences, damaged, received_bytes, retained }
+        Self {
+            host,
+            origin,
+            started,
+            complete,
+            seeds,
+            divergences,
+            damaged,
+            received_bytes,
+            retained,
+        }
     }
 
     pub(super) fn show(&self, complete: &Arc<Copy>) {
@@ -85,6 +97,15 @@ impl Metrics {
             gauge.set(value);
             registry.register(name, help, gauge);
         }
+        let terms = Family::<[(&str, String); 2], Gauge>::default();
+        let labels =
+            [("deployment", self.origin.0.to_string()), ("ledger", self.origin.1.to_string())];
+        terms.get_or_create(&labels).set(synced.map_or(0, |(block, _)| block.term as i64));
+        registry.register(
+            "term",
+            "The term of that newest block, which tells histories apart",
+            terms,
+        );
         for (name, help, counter) in [
             ("seeds", "New copies that were completed", &self.seeds),
             ("divergences", "States that differed from the replicas'", &self.divergences),

@@ -123,7 +123,7 @@ impl<R: Rules> Standby<R> {
             return Err(Refusal::invalid("it follows a real ledger, not a rehearsal").into());
         }
         let folder = Folder::lock(host, config.folder.clone()).await?;
-        let metrics = Arc::new(Metrics::new(host.clone()));
+        let metrics = Arc::new(Metrics::new(host.clone(), config.origin()));
         let status = watch::Sender::new(Status::default());
         outputs.status.get_or_init(|| status.subscribe());
         let saver = observing.as_ref().map_or(Saver::Standby, |it| Saver::Observer {
