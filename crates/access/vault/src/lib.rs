@@ -21,6 +21,7 @@ mod origin;
 mod payment;
 mod reports;
 mod reserve;
+mod restore_time;
 mod setup;
 mod signer;
 
@@ -31,6 +32,7 @@ pub use file::{DELAY_USUAL, LaterFloat, NOTICE, Token, Vault};
 pub use guardian::Guardian;
 pub use payment::parse_address;
 pub use reserve::{Request, Reserve};
+pub use restore_time::RestoreTime;
 pub use setup::{Contracts, Founding};
 pub use signer::{Checked, Round, Signer};
 

@@ -62,7 +62,7 @@ impl Signer {
         report.upto = Cursor::after(head.number).position();
         if gate.progress.phase == GatePhase::Reading {
             // The time shows that this node is not behind those that the lost blocks went by.
-            let is_later = head.timestamp > gate.progress.restore.0 / 1_000_000;
+            let is_later = self.restore_time.require_passed(gate, finalized).is_ok();
             let float = vault.float_at(head.number);
             report.at_end = is_later
                 && float == vault.float_at(finalized.number)
@@ -91,8 +91,12 @@ impl Signer {
     }
 
     /// A new gate credits nothing until the contracts are sound, and their delays are in force.
+    ///
+    /// A restore may take the cursor back to 0. But signers sign nothing before the opening, so a float
+    /// that has been used shows that there was one.
     pub(crate) fn require_opened(&self, gate: &GateView, finalized: &Head) -> Result<()> {
-        if gate.progress.cursor > 0 || gate.progress.phase != GatePhase::Open {
+        let is_used = || nonce(&self.node, self.vault.float, finalized).map(|it| it > 0);
+        if gate.progress.cursor > 0 || gate.progress.phase != GatePhase::Open && is_used()? {
             return Ok(());
         }
         let inspect = |at: &Head| {

@@ -16,7 +16,7 @@ use crate::cursor::Cursor;
 use crate::log::{Log, numbered};
 use crate::maintenance::Maintenance;
 use crate::payment::Float;
-use crate::{Error, Reserve, Result, Vault, require};
+use crate::{Error, Reserve, RestoreTime, Result, Vault, require};
 
 /// How many blocks one round checks, so that a signer that is far behind saves its progress.
 const CHECKED_AT_ONCE_MAX: u64 = 1_000;
@@ -31,6 +31,8 @@ pub struct Signer {
     pub(crate) reserve: Reserve,
     /// Keep this over a restart, or the next round reads the chain again from the vault's start.
     pub checked: Option<Checked>,
+    /// Tell it the time before each round.
+    pub restore_time: RestoreTime,
     /// Those of the last round, by digest, since signing takes far longer than hashing.
     signatures: BTreeMap<B256, String>,
 }
@@ -61,8 +63,8 @@ impl Round {
 impl Signer {
     /// `key` is its name at the gate, and `wallet` is one of the float's owners.
     pub fn new(vault: Vault, node: Node, key: Key, wallet: Wallet) -> Self {
-        let (log, reserve, checked, signatures) = Default::default();
-        Self { vault, node, key, wallet, log, reserve, checked, signatures }
+        let (log, reserve, checked, restore_time, signatures) = Default::default();
+        Self { vault, node, key, wallet, log, reserve, checked, restore_time, signatures }
     }
 
     /// `gate` must come from a replica that this signer trusts, whose clock then read `now`.
@@ -75,6 +77,7 @@ impl Signer {
             signers.contains(&own),
             format_args!("the vault's file does not list {own}"),
         ));
+        round.note(self.restore_time.require_passed(gate, &finalized));
         let is_true = round.note(self.check(gate));
         if let Some(is_true) = is_true {
             let endorsed = self.endorse(gate, &read, is_true, &mut round);

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
-use wire::{Action, GatePhase, Span};
+use wire::{Action, GatePhase, LedgerId, Span, Stamp};
 
 use crate::world::*;
 
@@ -13,6 +13,9 @@ on_both_chains! {
     a_restore_loses_a_change_of_signer_that_runs_late,
     a_chain_whose_clock_is_ahead_is_still_read_to_its_last_payment,
     kills_reorgs_resends_and_restores_change_no_balance,
+    a_restore_does_not_open_a_vault_early,
+    a_vault_that_has_paid_recovers_from_before_its_opening_although_it_is_being_changed,
+    a_ledgers_clock_that_is_ahead_does_not_hold_up_the_recovery,
 }
 
 fn a_restore_loses_a_deposit_and_two_withdrawals_of_which_one_runs_late(chain: Chain) {
@@ -148,4 +151,58 @@ fn kills_reorgs_resends_and_restores_change_no_balance(chain: Chain) {
     world.assert_exact();
     assert!(restores > 0 && world.backlog() == Default::default());
     assert_eq!(PEOPLE.map(|it| world.free(it) + world.holds(address(it))), [usd(WEALTH); 2]);
+}
+
+fn a_restore_does_not_open_a_vault_early(chain: Chain) {
+    let mut world = World::unopened(chain);
+    world.deposit_unchecked("ann", 50);
+    world.restore(&world.home.clone());
+    world.confirm_gate();
+    world.chain.pass(DAY);
+    world.settle();
+    assert_eq!((world.free("ann"), &world.problems), (usd(0), &["not_ready"].into()));
+
+    // Its ledger need not wait for it.
+    world.home.wait(world.home.wait_to_reopen().unwrap());
+    world.home.operate(world.home.plan_reopening(&[LedgerId::VENUE, HOME])).unwrap();
+    world.chain.pass(4 * DAY);
+    world.settle();
+    assert_eq!((world.free("ann"), world.gate().progress.phase), (usd(50), GatePhase::Open));
+}
+
+fn a_vault_that_has_paid_recovers_from_before_its_opening_although_it_is_being_changed(
+    chain: Chain,
+) {
+    let mut world = World::unopened(chain);
+    let backup = world.home.clone();
+    world.chain.pass(5 * DAY);
+    world.settle();
+    world.deposit("ann", 1_000);
+    world.refill();
+    world.withdraw("ann", 30);
+    world.settle();
+    world.vault.trustee = Some(address("next trustee"));
+    world.start_all();
+    world.restore(&backup);
+    world.confirm_gate();
+    world.settle();
+    assert_eq!((world.free("ann"), world.gate().progress.phase), (usd(970), GatePhase::Recovered));
+}
+
+fn a_ledgers_clock_that_is_ahead_does_not_hold_up_the_recovery(chain: Chain) {
+    let mut world = World::funded(chain);
+    world.home.now.stamp = world.home.now.stamp.after(Span::hours(365 * 24));
+    world.restore(&world.home.clone());
+    world.confirm_gate();
+    let (gate, chain_time) = (world.gate(), world.chain.node.latest().unwrap().timestamp);
+    let wall = Stamp(chain_time * 1_000_000).after(Span::hours(1));
+    world.signers.iter_mut().flatten().for_each(|it| it.restore_time.note(&gate, wall));
+    world.settle();
+    assert_eq!(
+        (world.gate().progress.phase, &world.problems),
+        (GatePhase::Reading, &["not_ready"].into())
+    );
+    world.chain.pass(2 * 3_600);
+    world.settle();
+    assert_eq!(world.gate().progress.phase, GatePhase::Recovered);
 }

@@ -95,6 +95,11 @@ impl Place {
 
     /// The file, if it is of `deployment`. The node has not been asked yet.
     fn read_for(&self, deployment: &Deployment) -> Outcome<vault::Vault> {
+        // A copy has the real ledger's name and keys, and could have real tokens paid.
+        if deployment.is_rehearsal() {
+            let why = "this is a rehearsal's deployment file, and a vault's tokens are real";
+            return Err(Failure::bad_input("bad_config", why));
+        }
         let vault = self.read()?;
         if vault.deployment != deployment.id {
             let why = format!("{} is the vault of another deployment", self.file.display());

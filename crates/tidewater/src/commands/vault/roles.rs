@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use chain::Node;
 use client::At;
+use host::Host;
 use serde_json::json;
 use vault::{Checked, Round, Vault};
-use wire::{GateView, KEYS};
+use wire::{GateView, KEYS, Stamp};
 
 use super::rounds::{Role, Rounds};
 use super::standby::Standby;
@@ -147,6 +148,8 @@ impl Role for Saving {
     fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
         let before = self.signer.checked;
         let Some(gate) = gate else { return Round::default() };
+        let wall = Stamp(Host::real().clock.wall_micros());
+        self.signer.restore_time.note(&gate.value, wall);
         let mut round = self.signer.round(&gate.value, gate.at.stamp);
         self.standby.iter_mut().for_each(|it| it.hold_back(gate, &mut round));
         if self.signer.checked != before
@@ -185,7 +188,8 @@ impl Signer {
         let file = self.checked.unwrap_or_else(|| self.key.with_extension("checked"));
         let signer = vault::Signer::new(vault.clone(), node, key.public(), wallet);
         let mut signer = Saving::new(signer, &vault, file)?;
-        signer.standby = self.standby.as_deref().map(Standby::new);
+        signer.standby =
+            self.standby.as_deref().map(|it| Standby::new(it, (vault.deployment, vault.ledger)));
         if self.accept {
             let gate = rounds.read_gate().await?.value;
             signer.signer.accept(&gate)?;
