@@ -19,6 +19,8 @@ pub(super) fn check(facts: &Facts, id: LedgerId) -> Option<Finding> {
     }
     if *awaits_gate {
         steps.push("propose `gate`, and run its signers until it has recovered".to_owned());
+    } else if id != LedgerId::VENUE && ledger.gate.is_none() && !unrepaired.is_empty() {
+        steps.push("propose `gate` again if it had one after its backup".to_owned());
     }
     steps.extend(listed(&Vec::from_iter(names)).map(|it| format!("repair the link with {it}")));
     steps.push("propose `reopen-ledger`".to_owned());

@@ -334,6 +334,7 @@ fn a_closed_ledger_is_named_with_the_steps_that_are_left() {
         fix.clone()
     };
     assert!(fix(HOME, vec![], false).starts_with("have its operators propose `reopen-ledger`"));
+    assert!(fix(HOME, vec![LedgerId::VENUE], false).contains("`gate` again if it had one"));
     let all = "up to 6, then repair the link with ledger1, then propose `reopen-ledger`";
     assert!(fix(0, vec![LedgerId(1)], true).contains(all));
 }
