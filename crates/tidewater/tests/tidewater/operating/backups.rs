@@ -71,7 +71,7 @@ async fn depose_a_leader(rig: &Rig) -> (u8, BlockInfo) {
         rig.cluster.kill(replica(SALTMARSH, old));
         let mut ends = vec![];
         for seat in 0..5 {
-            ends.push(last_of(rig, &format!("{} --out end", data(rig, seat))).await);
+            ends.push(last_of(rig, &format!("{} --out end --as-is", data(rig, seat))).await);
             fs::remove_dir_all(rig.shell.path().join("end")).unwrap();
         }
         others().for_each(|it| rig.cluster.start(it).unwrap());
@@ -115,13 +115,24 @@ async fn a_replica_is_not_taken_for_the_backup_that_it_once_started_from() {
     assert_refused_as_replaced(rig, &folder).await;
 }
 
-/// A known issue: with the others down, the folder looks like the last copy of confirmed blocks.
+#[tokio::test]
+async fn a_lone_survivors_backup_is_refused_if_an_observer_has_other_blocks() {
+    let rig = &Rig::start().await;
+    let (old, logged) = depose_a_leader(rig).await;
+    let mut records = rig.ledger(SALTMARSH).records(logged.number - 1);
+    assert!(records.next().await.unwrap().term > logged.term);
+    rig.cluster.kill_all((0..5).filter(|seat| *seat != old).map(|seat| replica(SALTMARSH, seat)));
+    assert_refused_as_replaced(rig, &data(rig, old)).await;
+}
+
+/// A known issue: with all the others down, the folder looks like the last copy of confirmed blocks.
 #[tokio::test]
 #[should_panic = "it kept a block that never committed"]
-async fn a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced() {
+async fn with_no_observer_a_lone_survivors_backup_keeps_no_block_that_the_ledger_replaced() {
     let rig = &Rig::start().await;
     let (old, logged) = depose_a_leader(rig).await;
     rig.cluster.kill_all((0..5).filter(|seat| *seat != old).map(|seat| replica(SALTMARSH, seat)));
+    rig.cluster.kill_all([0, 1].map(|it| Process::Observer(SALTMARSH, it)));
     let last = last_of(rig, &format!("{} --out alone", data(rig, old))).await;
     assert_ne!(last, logged, "it kept a block that never committed");
 }

@@ -27,7 +27,12 @@ pub fn destroy_disks(rig: &Rig, ledger: LedgerId) {
 
 /// Returns what the last `restore` printed.
 pub async fn restore_and_start(rig: &Rig, ledger: LedgerId) -> String {
+    restore_with(rig, ledger, "").await
+}
+
+pub async fn restore_with(rig: &Rig, ledger: LedgerId, options: &str) -> String {
     let block = runbook("Restore a ledger").next().replace("saltmarsh", rig.ledger(ledger).name());
+    let block = format!("{} {options}", block.trim_end());
     let mut printed = String::new();
     for seat in 0..5 {
         printed = run(&rig.shell, &block, &machine(rig, ledger, seat)).await;

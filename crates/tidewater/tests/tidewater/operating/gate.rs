@@ -2,7 +2,8 @@
 
 use fixtures::Outside;
 
-use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::backups::last_of;
+use super::disasters::{Repairing, back_up, destroy_disks, restore_with};
 use super::*;
 
 fn manual(heading: &str) -> Section {
@@ -51,7 +52,9 @@ async fn a_payout_that_was_redeemed_in_lost_blocks_is_not_paid_again() {
     assert!(attempt(shell, attest, &variables).await.unwrap_err().contains("[cursor_moved]"));
     assert!(findings(shell, "").await.contains(&"deposits_parked".to_owned()));
     enact(&rig, SALTMARSH, manual("Assign a parked deposit").next(), &variables).await;
-    let shown = run(shell, manual("Redeem").next(), &variables).await;
+    run(shell, manual("Redeem").next(), &variables).await;
+    await_slots(&rig, 1).await;
+    let shown = shell.text("gate show --ledger saltmarsh").await;
     assert!(shown.contains("redemption 1: 250 SALT to account 7"), "{shown}");
     let slot = shell.json("gate show --ledger saltmarsh").await["slots"][0].to_string();
     fs::write(shell.path().join("slot.json"), slot).unwrap();
@@ -76,11 +79,12 @@ async fn a_payout_that_was_redeemed_in_lost_blocks_is_not_paid_again() {
     winner.payout(SALT, Usd::whole(50), Rate::ZERO).await.unwrap();
     becomes(Amount::whole(875), || free(&winner)).await;
     winner.redeem(SALT, Amount::whole(875), "account 7", Amount::ZERO).await.unwrap();
+    await_slots(&rig, 1).await;
     outside.deposit(SALT, loser.key(), Amount::whole(30));
     run_bridge(&rig, &signer, &mut outside).await;
 
     destroy_disks(&rig, SALTMARSH);
-    restore_and_start(&rig, SALTMARSH).await;
+    restore_with(&rig, SALTMARSH, "--accept-debts 1").await;
     becomes(true, async || {
         rig.ledger(SALTMARSH).reopening().await.is_ok_and(|it| it.value.is_some())
     })
@@ -103,4 +107,75 @@ async fn a_payout_that_was_redeemed_in_lost_blocks_is_not_paid_again() {
     let audit = shell.text("audit").await;
     assert!(audit.ends_with("The audit is clean."), "{audit}");
     rig.finish().await;
+}
+
+#[tokio::test]
+async fn nothing_is_paid_that_no_observer_has_and_a_restore_that_would_lose_it_is_refused() {
+    let rig = Rig::steady(|_| ()).await;
+    let (shell, home) = (&rig.shell, rig.ledger(SALTMARSH));
+    let (signer, ann) = (SecretKey::from_phrase("signer"), SecretKey::from_phrase("ann"));
+    let (ann, mut outside) = (rig.client.trader(ann), Outside::default());
+    let back_up = async |data: Process, out: &str| {
+        last_of(&rig, &format!("{} --out {out}", text(&rig.site().data(data)))).await
+    };
+    let leader = async || Process::Replica(SALTMARSH, rig.cluster.leader(SALTMARSH).await.unwrap());
+    back_up(leader().await, "ungated").await;
+    enact(
+        &rig,
+        SALTMARSH,
+        manual("Set up a gate").next(),
+        &[("SIGNERS", signer.public().to_string())],
+    )
+    .await;
+    outside.deposit(SALT, ann.key(), Amount::whole(100));
+    run_bridge(&rig, &signer, &mut outside).await;
+
+    let observers = [0, 1].map(|it| Process::Observer(SALTMARSH, it));
+    rig.cluster.kill_all(observers);
+    ann.redeem(SALT, Amount::whole(30), "account 7", Amount::ZERO).await.unwrap();
+    back_up(leader().await, "old").await;
+    ann.redeem(SALT, Amount::whole(20), "account 7", Amount::ZERO).await.unwrap();
+    run_bridge(&rig, &signer, &mut outside).await;
+    assert_eq!(outside.held[&SALT], Amount::whole(100));
+    rig.cluster.start(observers[0]).unwrap();
+    await_slots(&rig, 2).await;
+    run_bridge(&rig, &signer, &mut outside).await;
+    assert_eq!(outside.held[&SALT], Amount::whole(50));
+    ann.redeem(SALT, Amount::whole(5), "account 7", Amount::ZERO).await.unwrap();
+    await_slots(&rig, 1).await;
+    // The other observer must have every record too, before it can vouch for a backup.
+    rig.cluster.start(observers[1]).unwrap();
+    let (last, second) = (home.gate().await.unwrap().at.number, &home.observers().await[1]);
+    let has_caught_up = async || {
+        let Ok(connection) = home.connect(second).await else { return false };
+        let status = connection.call(&stream::Request::Status).await;
+        matches!(status, Some(stream::Response::Status(it)) if it.executed.number >= last)
+    };
+    becomes(true, has_caught_up).await;
+
+    destroy_disks(&rig, SALTMARSH);
+    let restore = |words: &str| format!("operator restore --ledger saltmarsh {words}");
+    for (words, debts) in
+        [("ungated", &[30, 20, 5][..]), ("old", &[20, 5]), ("old --accept-debts 1", &[20, 5])]
+    {
+        let refusal =
+            shell.fails(&restore(&format!("{words} --data new")), 1, "loses_payments").await;
+        let is_named = |it| refusal.contains(&format!("{} owes {it} SALT", ann.key()));
+        assert!(debts.iter().all(is_named), "{refusal}");
+        assert!(refusal.contains(&format!("--accept-debts {}", debts.len())), "{refusal}");
+        assert!(!shell.path().join("new").exists());
+    }
+    let accepted = shell.json(&restore("ungated --data accepted --accept-debts 3")).await;
+    assert_eq!(accepted["gate"]["lacks_gate"], true);
+    back_up(observers[0], "newest").await;
+    shell.text(&restore("newest --data whole")).await;
+    rig.cluster.kill(observers[1]);
+    let refusal = shell.fails(&restore("newest --data unsure"), 1, "loses_payments").await;
+    assert!(refusal.contains(&second.address) && refusal.contains("--accept-debts 0"), "{refusal}");
+}
+
+/// An observer must first have them.
+async fn await_slots(rig: &Rig, count: usize) {
+    becomes(count, async || rig.ledger(SALTMARSH).gate().await.unwrap().value.unwrap().slots.len())
+        .await;
 }

@@ -209,6 +209,7 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     let (rig, shell) = (&rig, &rig.shell);
     let (bob, bobs) = rig.margined("bob", 10_000).await;
     back_up(rig, VENUE).await;
+    run(shell, r#"mkdir old; cp "$(dirname "$TIDEWATER_DEPLOYMENT")"/*.toml old"#, &[]).await;
     let _replicas = add_mossgate(rig).await;
     rig.cluster.stop([RELAY]).await;
     rig.cluster.start(RELAY).unwrap();
@@ -235,6 +236,9 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
 
     drop(oracle);
     destroy_disks(rig, VENUE);
+    let stale =
+        "operator restore backup --ledger tidewater --data new --deployment old/deployment.toml";
+    assert!(shell.fails(stale, 2, "invalid").await.contains("had 2 collateral ledgers"));
     restore_and_start(rig, VENUE).await;
     becomes(true, async || findings(shell, "").await.contains(&"ledger_forgotten".into())).await;
     Repairing::begin(rig, 0).await.end(rig).await;
@@ -244,6 +248,10 @@ async fn a_venue_restored_from_before_a_ledger_joined_gets_its_liens_and_seizure
     run(shell, &format!("{PROPOSE} --ledger tidewater reopen-ledger"), &[]).await;
     let too_soon = sign_and_submit(rig).await.unwrap_err();
     assert!(too_soon.contains("the venue has forgotten mossgate"), "{too_soon}");
+    let (venue, keys) = (rig.client.venue(), rig.site().operators(VENUE).unwrap());
+    let unaware = Operation::Reopen { ledgers: 2, abandoned: vec![] };
+    let signed = venue.sign_operation(&keys[..3], unaware).await.unwrap();
+    assert!(venue.submit(signed).await.unwrap_err().to_string().contains("lists more ledgers"));
     enact(rig, VENUE, runbook("Add a forgotten ledger again").next(), &[]).await;
     let misnumbered = attempt(shell, &list_fern, &[]).await.unwrap_err();
     assert!(misnumbered.contains("mossgate holds MOSS as asset 1"), "{misnumbered}");

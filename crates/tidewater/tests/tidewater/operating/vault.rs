@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::process::Child;
 
 use self::anvil::Anvil;
-use super::disasters::{Repairing, back_up, destroy_disks, restore_and_start};
+use super::disasters::{Repairing, back_up, destroy_disks, restore_with};
 use super::*;
 use crate::gateway::web::scrape;
 use crate::up::Up;
@@ -187,11 +187,20 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
     rig.cluster.start(leader).unwrap();
     becomes(U256::from(58), || balance(&node, token, payee)).await;
 
+    let host = super::founding::unused_host();
+    let spares = [0, 1, 2, 3, 4].map(|seat| format!("{host}:{}", 7_200 + 10 * seat)).join(" ");
+    shell
+        .text(&format!("operator plan-rehearsal --ledger saltmarsh --out copy.toml {spares}"))
+        .await;
+    for server in ["signer --replica 0 --key 0/signer.key", "carrier", "guardian"] {
+        let words = with_node(&format!("{server} --wallet guardian.key --deployment copy.toml"));
+        assert!(shell.fails(&words, 2, "bad_config").await.contains("rehearsal"));
+    }
+
     back_up(&rig, SALTMARSH).await;
     shell.text(&with_node("deposit SALT 30 --wallet wallet.key --wait")).await;
 
     // Two signers now wait for a standby, which is not running yet.
-    let host = super::founding::unused_host();
     let (standby, metrics) = (format!("{host}:7102"), format!("{host}:7122"));
     let waiting = format!("{} --standby {standby}", sign.trim_end());
     signers[0] = servers.start(&format!("{waiting} --metrics {metrics}"), "0", 0);
@@ -199,13 +208,14 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
     becomes(true, async || TcpStream::connect(&metrics).await.is_ok()).await;
     shell.text(&format!("withdraw SALT 100 --to {own}")).await;
     becomes(Some(1.0), || scrape(&metrics, "vault_problem{code=\"not_ready\"}")).await;
-    let signatures = async || gate().await.map(|it| it.slots.last().unwrap().endorsements.len());
-    becomes(Some(3), signatures).await;
+    let signatures =
+        async || gate().await.map(|it| it.slots.last().map(|it| it.endorsements.len()));
+    becomes(Some(Some(3)), signatures).await;
     let copy = format!("standby --ledger saltmarsh --data standby --metrics {standby}");
     let _standby = shell.command(&copy).spawn().unwrap();
     becomes(U256::from(2_320), || balance(&node, token, own)).await;
     destroy_disks(&rig, SALTMARSH);
-    restore_and_start(&rig, SALTMARSH).await;
+    restore_with(&rig, SALTMARSH, "--accept-debts 1").await;
     let phase = async || gate().await.map(|it| it.progress.phase);
     becomes(Some(GatePhase::Unconfirmed), phase).await;
     let confirm = Section::of(include_str!("../../../../../docs/gate.md"), "Recover a gate").next();
