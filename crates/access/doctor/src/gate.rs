@@ -5,10 +5,7 @@ use wire::{Amount, GateBooks, Key};
 use super::{Finding, LedgerFacts, listed};
 
 pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
-    // Until it has recovered, a restored gate has yet to burn what is short.
-    let Some(gate) = ledger.gate.as_ref().filter(|it| !it.progress.phase.is_recovering()) else {
-        return vec![];
-    };
+    let Some(gate) = &ledger.gate else { return vec![] };
     let units = |read: &dyn Fn(&GateBooks) -> Option<Amount>| {
         let in_words = |books: &GateBooks| {
             let held = ledger.supplies.iter().flatten().find(|it| it.asset.id == books.asset);
@@ -44,5 +41,20 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
             "start each again, and read its log; a vault's withdrawals stop before its deposits do",
         )
     });
+    // Until it has recovered, a restored gate has yet to burn what is short.
+    if gate.progress.phase.is_recovering() {
+        let waiting = ledger.reopening.is_none().then(|| {
+            Finding::warning(
+                "gate_recovering",
+                format!(
+                    "the gate of {name} has yet to recover from a restore, so nothing is redeemed"
+                ),
+                format!(
+                    "run its signers; `tidewater gate show --ledger {name}` says what it waits for"
+                ),
+            )
+        });
+        return waiting.into_iter().chain(silent).collect();
+    }
     short.into_iter().chain(parked).chain(silent).collect()
 }

@@ -501,5 +501,8 @@ fn a_gates_signer_is_silent_once_another_was_heard_long_after_it() {
         let finding = facts.diagnose().pop();
         assert_eq!(finding.as_ref().map(|it| it.code), expected);
         assert!(finding.is_none_or(|it| it.problem.ends_with(&heard[0].signer.to_string())));
+        facts.ledgers[1].gate.as_mut().unwrap().progress.phase = GatePhase::Reading;
+        let codes = facts.diagnose().into_iter().map(|it| it.code);
+        assert!(codes.eq(["gate_recovering"].into_iter().chain(expected)));
     }
 }
