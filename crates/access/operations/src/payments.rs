@@ -40,6 +40,8 @@ pub struct GateLoss {
     pub newest_copy: Option<String>,
     /// The observers that may know of more: they did not answer, or lack some records.
     pub unheard: Vec<String>,
+    /// Whether there is a gate, and the list of servers has no observer to ask.
+    pub lists_no_observer: bool,
     #[serde(skip)]
     asset_names: BTreeMap<AssetId, String>,
 }
@@ -93,13 +95,14 @@ impl GateLoss {
             payments: payments.into_values().collect(),
             newest_copy: newest.map(|it| it.0),
             unheard: all().filter(|it| has_gate && !it.1.is_whole).map(|it| it.0).collect(),
+            lists_no_observer: has_gate && observers.is_empty(),
             asset_names: supplies.into_iter().map(|it| (it.asset.id, it.asset.name)).collect(),
         }
     }
 
     /// Whether no payment is lost, and every observer has said so.
     pub fn is_harmless(&self) -> bool {
-        self.payments.is_empty() && self.unheard.is_empty()
+        self.payments.is_empty() && self.unheard.is_empty() && !self.lists_no_observer
     }
 }
 
@@ -120,6 +123,12 @@ impl fmt::Display for GateLoss {
         }
         if let more @ 1.. = self.payments.len().saturating_sub(NAMED_MAX) {
             writeln!(out, "  and {more} more")?;
+        }
+        if self.lists_no_observer {
+            writeln!(
+                out,
+                "The list of servers beside the deployment file has no observer to ask about payments."
+            )?;
         }
         self.unheard.iter().try_for_each(|observer| {
             writeln!(

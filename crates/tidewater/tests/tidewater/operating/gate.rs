@@ -169,6 +169,8 @@ async fn nothing_is_paid_that_no_observer_has_and_a_restore_that_would_lose_it_i
     assert_eq!(accepted["gate"]["lacks_gate"], true);
     back_up(observers[0], "newest").await;
     shell.text(&restore("newest --data whole")).await;
+    fs::copy(rig.site().deployment_path(), shell.path().join("alone.toml")).unwrap();
+    shell.fails(&restore("old --data unasked --deployment alone.toml"), 1, "loses_payments").await;
     rig.cluster.kill(observers[1]);
     let refusal = shell.fails(&restore("newest --data unsure"), 1, "loses_payments").await;
     assert!(refusal.contains(&second.address) && refusal.contains("--accept-debts 0"), "{refusal}");
