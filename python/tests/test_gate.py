@@ -101,7 +101,7 @@ def test_a_signer_endorses_and_reports_a_short_reserve_which_is_covered(
     with pytest.raises(Refused, match="the fee is 0.5"):
         client.redeem("SALT", 1, "bob", fee_max=0)
     id = client.redeem("SALT", 1, "bob").id
-    signer.endorse(HOME, signer.gate(HOME).slots[0], "c0ffee")
+    signer.endorse(HOME, eventually(lambda: signer.gate(HOME).slots)[0], "c0ffee")
     [slot] = (state := client.gate(HOME)).slots
     assert (slot.purpose.redemption.id, slot.endorsements[0].signature) == (id, "c0ffee")
 

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { type GateItem, type GateReport, SecretKey } from "../src/index.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, eventually } from "./cluster.js";
 
 const HOME = 1;
 const cluster = await Cluster.start();
@@ -34,7 +34,7 @@ test("two of three signers credit a deposit once, and report its redemption as p
 
   await assert.rejects(owner!.redeem("SALT", "40", "a bank", "0"), { code: "invalid" });
   const { id, fee } = await owner!.redeem("SALT", "40", "a bank");
-  const slot = (await first!.gate(HOME))!.slots[0]!;
+  const slot = await eventually(async () => (await first!.gate(HOME))!.slots[0]);
   assert.ok(slot.purpose.type === "pay" && slot.purpose.redemption.id === id && fee === "1");
   await first!.endorse(HOME, slot, "c0ffee");
   assert.equal((await owner!.gate(HOME))!.slots[0]!.endorsements[0]?.signature, "c0ffee");
