@@ -30,4 +30,10 @@ The ledger's own number in `abandoned` stands for its gate, so no format changes
 - A lien pays a debt only at a repair, because only a statement can tell the venue. Until then the reserve is short, and the debtor's family cannot move that asset.
 - A closed ledger settles at once when it has too many debts. An open one refuses reports until a repair instead.
 
+Only the two ways in ask for the version, since version 6 never has a debt, or a gate that is not open, on an open ledger:
+
+- A gate exists only from version 6, under which every restore closes the ledger. A backup from before then has no gate, and one that is set on an open ledger starts open.
+- The reopening waits for the gate, which opens as that block begins, before any command.
+- Debts arise only during the recovery, and no link is repaired until that ends. A gate that is set on a closed ledger needs a frozen link. So the reopening follows a repair or abandons the link, and each of those settles every debt.
+
 **The risk that the operators take** is a lost payment that runs during `spending`, after its units have moved. There is none unless the restore [accepted debts](paying-only-what-is-copied.md), or was an override that lost blocks.

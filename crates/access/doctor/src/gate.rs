@@ -2,7 +2,7 @@
 
 use wire::{Amount, GateBooks, Key};
 
-use super::{Finding, LedgerFacts, listed};
+use super::{Finding, LedgerFacts, ServerRole, ServerState, listed};
 
 pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
     let Some(gate) = &ledger.gate else { return vec![] };
@@ -58,5 +58,16 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
         });
         return waiting.into_iter().chain(silent).collect();
     }
-    short.into_iter().chain(parked).chain(silent).collect()
+    let servers = ledger.servers.servers.iter();
+    let observers = servers.filter(|it| it.role == ServerRole::Observer);
+    let is_uncopied = observers.clone().all(|it| it.state() != ServerState::Serving);
+    let uncopied = units(&|it| is_uncopied.then_some(it.unpaid)).map(|units| {
+        let addresses = Vec::from_iter(observers.map(|it| it.info.client_address.as_str()));
+        Finding::error(
+            "payments_wait",
+            format!("redemptions of {units} are not paid until an observer of {name} has them"),
+            format!("start the observers at {}", addresses.join(", ")),
+        )
+    });
+    short.into_iter().chain(uncopied).chain(parked).chain(silent).collect()
 }

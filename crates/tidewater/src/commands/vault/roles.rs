@@ -144,7 +144,8 @@ impl Signer {
             return output.show(&checked, text);
         }
         let mut signer = Saving::new(signer, &vault, file)?;
-        signer.standby = self.standby.as_deref().map(|it| Standby::new(it, (vault.deployment, vault.ledger)));
+        signer.standby =
+            self.standby.as_deref().map(|it| Standby::new(it, (vault.deployment, vault.ledger)));
         self.common.serve(rounds.signed_by(key), signer).await
     }
 }

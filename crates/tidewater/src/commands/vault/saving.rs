@@ -119,7 +119,9 @@ impl Role for Saving {
 
     fn round(&mut self, gate: Option<&At<Box<GateView>>>) -> Round {
         let Some(gate) = gate else { return Round::default() };
-        self.signer.restore_time.note(&gate.value, wire::Stamp(host::Host::real().clock.wall_micros()));
+        self.signer
+            .restore_time
+            .note(&gate.value, wire::Stamp(host::Host::real().clock.wall_micros()));
         let mut round = self.signer.round(&gate.value, gate.at.stamp);
         self.standby.iter_mut().for_each(|it| it.hold_back(gate, &mut round));
         self.signer.checked.iter().for_each(|it| self.checked.update(it));

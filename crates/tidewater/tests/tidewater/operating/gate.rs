@@ -137,6 +137,7 @@ async fn nothing_is_paid_that_no_observer_has_and_a_restore_that_would_lose_it_i
     ann.redeem(SALT, Amount::whole(20), "account 7", Amount::ZERO).await.unwrap();
     run_bridge(&rig, &signer, &mut outside).await;
     assert_eq!(outside.held[&SALT], Amount::whole(100));
+    assert!(findings(shell, "").await.contains(&"payments_wait".to_owned()));
     rig.cluster.start(observers[0]).unwrap();
     await_slots(&rig, 2).await;
     run_bridge(&rig, &signer, &mut outside).await;

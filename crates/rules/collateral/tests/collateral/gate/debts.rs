@@ -73,11 +73,13 @@ fn a_debt_takes_back_no_more_of_its_familys_redemptions_than_it_needs() {
 #[test]
 fn a_debt_first_takes_a_lien_that_is_about_to_expire() {
     let mut custody = Custody::funded();
-    [9, 2].into_iter().for_each(|hours| _ = custody.lock("alice", 50, hours).unwrap());
+    custody.lock("alice", 50, 9).unwrap();
+    let life = terms().protocol.span_of(terms().protocol.backing_window());
+    custody.home.run(&owner("alice"), Action::Lock { asset: USD, amount: usd(50), life }).unwrap();
     let backup = custody.home.clone();
     custody.pay_unknown(owner("alice").public(), USD, 40);
     custody.restore(&backup);
-    custody.home.wait(Span::seconds(110 * 60));
+    custody.home.wait(Span::seconds(1));
     custody.recover();
     custody.repair().unwrap();
     assert_eq!(custody.locked("alice"), [50, 10].map(usd));
