@@ -7,7 +7,7 @@ Each better guess was one more rule, and a lost transfer cannot be guessed at al
 
 ## Where to wait
 
-Every deployment has two observers, which tell each replica twice a second what they have synced. Only the last option was built.
+Every deployment has two observers, which tell each replica twice a second what they have synced. The first three options were not built.
 
 | Option | Why not |
 | --- | --- |
@@ -19,7 +19,8 @@ Every deployment has two observers, which tell each replica twice a second what 
 - A copy counts by its term as well as its number, since a restore uses numbers again.
 - A call that is left out with a payment is shown as waiting for a slot. Signers would otherwise ask for it again, and their reports would differ.
 - A slot that most signers have endorsed is always shown. A replica that has just restarted has heard from no observer, and a guardian must still account for that payment.
-- A linearizable read waits up to 1.5 s for the copy, so a program that redeems and then reads the gate still sees its slot. Signers read committed state, and never wait.
+
+**What failed.** At first a linearizable read waited up to 1.5 s for the copy, so that a program which redeems and then reads the gate would see its slot. But `redeem` itself reads the gate, for its fee. 320 redemptions in a row took 160 s in place of 2 s, so no read waits now.
 
 ## What a restore checks
 

@@ -39,7 +39,7 @@ changes! {
     V7 {
         /// A debt from a restore takes back the redemptions that wait for its owner's family.
         DebtsCancelRedemptions,
-        /// A debt from a restore first takes the liens that are too near their expiry to back new risk.
+        /// A debt from a restore takes the liens that expire soonest.
         DebtsTakeExpiringLiens,
         /// Units that a debt will burn do not count toward the allowance.
         DebtsLeaveRoom,

@@ -17,41 +17,34 @@ pub struct Payments(Mutex<BTreeMap<u64, (u64, Position)>>);
 
 impl Payments {
     /// Takes out of `gate`, as of the block `at`, the first payment that none of the `copies` has, with
-    /// all later slots. Returns the block that a copy must reach to have them all.
-    pub fn withhold(
-        &self,
-        at: BlockInfo,
-        gate: &mut GateView,
-        copies: &[Position],
-    ) -> Option<Position> {
-        let mut seen = self.0.lock();
+    /// all later slots.
+    pub fn withhold(&self, at: BlockInfo, gate: &mut GateView, copies: &[Position]) {
+        let (mut seen, mut shown) = (self.0.lock(), gate.slots.len());
         seen.retain(|slot, _| *slot >= gate.progress.next_slot);
-        let mut lacking = gate.slots.iter().enumerate().filter_map(|(place, it)| {
-            let id = it.purpose.redemption()?.id;
-            let first = seen.entry(it.slot).or_insert((id, (at.term, at.number)));
-            if first.0 != id {
-                *first = (id, (at.term, at.number));
-            }
+        for (place, GateSlot { slot, purpose, endorsements }) in gate.slots.iter().enumerate() {
+            let Some(redemption) = purpose.redemption() else { continue };
+            let first = seen.get(slot).filter(|it| it.0 == redemption.id).map(|it| it.1);
+            let first = first.unwrap_or((at.term, at.number));
+            seen.insert(*slot, (redemption.id, first));
             // Most signers have been shown it already, by replicas that may have heard of more copies.
-            let is_endorsed = it.endorsements.len() >= gate.terms.threshold.into();
-            (!is_endorsed && !is_copied(first.1, at.term, copies)).then_some((place, first.1))
-        });
-        let (place, oldest) = lacking.next()?;
-        let needed = lacking.map(|(_, block)| block).fold(oldest, Position::max);
+            let is_endorsed = endorsements.len() >= gate.terms.threshold.into();
+            if !is_endorsed && !is_copied(first, at.term, copies) {
+                shown = shown.min(place);
+            }
+        }
         let calls =
-            gate.slots.drain(place..).filter_map(|GateSlot { purpose, .. }| match purpose {
+            gate.slots.drain(shown..).filter_map(|GateSlot { purpose, .. }| match purpose {
                 SlotPurpose::Call { call } => Some(call),
                 _ => None,
             });
         // Signers ask for a call again unless it has a slot or waits for one.
         gate.calls.splice(..0, calls);
-        Some(needed)
     }
 }
 
 /// Whether a copy has `block`, in a ledger that is now in `term`. A restore uses numbers again, but the
 /// blocks that it gave up have terms from before it, or from a clock that was further ahead.
-pub fn is_copied(block: Position, term: u64, copies: &[Position]) -> bool {
+fn is_copied(block: Position, term: u64, copies: &[Position]) -> bool {
     copies.iter().any(|copy| (block.0..=term).contains(&copy.0) && copy.1 >= block.1)
 }
 
@@ -95,15 +88,15 @@ mod tests {
     #[test]
     fn slots_are_shown_up_to_the_first_payment_that_no_copy_has() {
         let (payments, all) = (Payments::default(), [call("first"), pay(1), call("next"), pay(2)]);
-        assert_eq!(payments.withhold(at(10), &mut gate(&all[..2]), &[]), Some((TERM, 10)));
+        payments.withhold(at(10), &mut gate(&all[..2]), &[]);
         let shown = |block, copied| {
             let mut gate = gate(&all);
-            let needed = payments.withhold(at(block), &mut gate, &[(TERM, 1), (TERM, copied)]);
-            (gate.slots.len(), gate.calls.join(" "), needed.map(|it| it.1))
+            payments.withhold(at(block), &mut gate, &[(TERM, 1), (TERM, copied)]);
+            (gate.slots.len(), gate.calls.join(" "))
         };
-        assert_eq!(shown(20, 9), (1, "next last".into(), Some(20)));
-        assert_eq!(shown(30, 10), (3, "last".into(), Some(20)));
-        assert_eq!(shown(40, 20), (4, "last".into(), None));
+        assert_eq!(shown(20, 9), (1, "next last".into()));
+        assert_eq!(shown(30, 10), (3, "last".into()));
+        assert_eq!(shown(40, 20), (4, "last".into()));
     }
 
     #[test]

@@ -464,11 +464,11 @@ fn parking_more_than_a_report_can_count_leaves_no_reserve_short() {
 }
 
 #[test]
-fn a_debt_takes_back_a_waiting_redemption_and_then_a_lien_that_is_about_to_expire() {
+fn a_debt_takes_back_a_waiting_redemption_and_then_the_lien_that_expires_first() {
     let mut gated = Gated::new();
     let ann = trader("ann");
     gated.deposit(ann.public(), 1_000);
-    for (whole, seconds) in [(300, 3_600), (200, 6)] {
+    for (whole, seconds) in [(300, 3_600), (200, 600)] {
         let (amount, life) = (Amount::whole(whole), Span::seconds(seconds));
         gated.world.run(FIRST, &ann, Action::Lock { asset: DOLLARS, amount, life }).unwrap();
     }

@@ -5,7 +5,7 @@
 //!
 //! 1. The free units of the owner and of its relatives, since one key moves units between them.
 //! 2. Their redemptions that wait, which are refunded for this.
-//! 3. The owner's liens. Those that are about to expire go first, since the venue may have returned them.
+//! 3. The owner's liens. Those that expire soonest go first, since they may have lapsed.
 //! 4. The pool. That counts as a payout, so the venue takes it from the owner's cash and does not pay
 //!    again for a payout that was already redeemed. Its operators can charge a shortfall to a relative.
 //! 5. The relatives' liens, which may back other positions, and so pay only what would leave the reserve short.
@@ -163,13 +163,13 @@ impl Change<'_> {
         most - lacking
     }
 
-    /// The same from its liens, oldest first.
+    /// The same from its liens.
     fn burn_locked(&mut self, payer: Key, debtor @ (_, asset): Debtor, most: Amount) -> Amount {
         let mut lacking = most;
         let mut liens =
             Vec::from_iter(self.ledger.liens.owned_by(&payer).filter(|it| it.asset == asset));
         if self.context.version.has(wire::Change::DebtsTakeExpiringLiens) {
-            liens.sort_by_key(|it| self.ledger.require_seizable(self.context, it.expiry).is_ok());
+            liens.sort_by_key(|it| it.expiry);
         }
         let takings = Vec::from_iter(liens.into_iter().map_while(|lien| {
             let amount = lien.remaining.min(lacking);

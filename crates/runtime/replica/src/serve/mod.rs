@@ -6,7 +6,6 @@ mod evidence;
 mod exports;
 pub mod feeds;
 mod forwarding;
-mod gate;
 mod handler;
 mod link_relays;
 mod listener;

@@ -20,7 +20,7 @@ use wire::{
     BlockInfo, CommandId, Query, Question, Refusal, SignedOutcome, SignedRevocations, View,
 };
 
-use super::{Reply, Server, gate};
+use super::{Reply, Server};
 use crate::execute::{LiveState, Reader};
 use crate::metrics::Stage;
 use crate::node::Node;
@@ -127,10 +127,8 @@ impl Reads {
 /// Starts the tasks behind a replica's queries and snapshots.
 pub fn start_reads(node: &Arc<Node>, reader: Reader, tasks: &mut JoinSet<()>) -> Reads {
     let (linearizable, for_barrier) = mpsc::unbounded_channel();
-    let (gate_reads, for_copies) = mpsc::unbounded_channel();
-    let reads = Reads { linearizable, ..start_desk(node.clone(), reader.clone(), tasks) };
-    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone(), gate_reads));
-    tasks.spawn(gate::await_copies(node.clone(), reader, for_copies, reads.committed.clone()));
+    let reads = Reads { linearizable, ..start_desk(node.clone(), reader, tasks) };
+    tasks.spawn(pass_barriers(node.clone(), for_barrier, reads.committed.clone()));
     reads
 }
 
@@ -182,14 +180,12 @@ async fn pass_barriers(
     node: Arc<Node>,
     mut reads: UnboundedReceiver<Read>,
     desk: UnboundedSender<Read>,
-    gate_reads: UnboundedSender<Read>,
 ) {
     let mut batch = vec![];
     while reads.recv_many(&mut batch, usize::MAX).await > 0 {
         let passed = node.barrier().await;
         for read in std::mem::take(&mut batch) {
             match &passed {
-                Ok(()) if read.query == Query::Gate => _ = gate_reads.send(read),
                 Ok(()) => _ = desk.send(read),
                 Err(refusal) => read.refuse(refusal.clone()),
             }

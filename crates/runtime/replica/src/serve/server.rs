@@ -58,6 +58,12 @@ impl Server for Node {
     }
 
     fn withhold_payments(&self, at: BlockInfo, gate: &mut GateView) {
-        self.withhold_uncopied(at, gate);
+        let reports = self.reports.of(&self.config.servers()).into_iter().flatten();
+        let following = reports.filter(|it| it.is_following(self.now()));
+        self.payments.withhold(
+            at,
+            gate,
+            &Vec::from_iter(following.filter_map(|it| it.kept.synced)),
+        );
     }
 }

@@ -118,13 +118,12 @@ impl Collateral {
             return;
         }
         let version = self.changed.version;
-        let mut liens = BTreeMap::<_, BTreeSet<(bool, LienId)>>::new();
+        let mut liens = BTreeMap::<_, BTreeSet<(Option<Height>, LienId)>>::new();
         liens.extend(gate.unpaid.values().map(|(it, _)| ((it.owner, it.asset), BTreeSet::new())));
         liens.extend(self.free.keys().map(|holding| (*holding, BTreeSet::new())));
         for lien in self.liens.values() {
-            let goes_last = version.has(Change::DebtsTakeExpiringLiens)
-                && lien.expiry.0 >= self.height.0 + self.protocol.backing_window();
-            liens.entry((lien.owner, lien.asset)).or_default().insert((goes_last, lien.id));
+            let turn = version.has(Change::DebtsTakeExpiringLiens).then_some(lien.expiry);
+            liens.entry((lien.owner, lien.asset)).or_default().insert((turn, lien.id));
         }
         for (debtor @ (owner, asset), mut debt) in std::mem::take(&mut gate.debts) {
             let mut first = owner;

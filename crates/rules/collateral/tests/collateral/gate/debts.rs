@@ -71,15 +71,12 @@ fn a_debt_takes_back_no_more_of_its_familys_redemptions_than_it_needs() {
 }
 
 #[test]
-fn a_debt_first_takes_a_lien_that_is_about_to_expire() {
+fn a_debt_takes_the_lien_that_expires_first() {
     let mut custody = Custody::funded();
-    custody.lock("alice", 50, 9).unwrap();
-    let life = terms().protocol.span_of(terms().protocol.backing_window());
-    custody.home.run(&owner("alice"), Action::Lock { asset: USD, amount: usd(50), life }).unwrap();
+    [9, 2].into_iter().for_each(|hours| _ = custody.lock("alice", 50, hours).unwrap());
     let backup = custody.home.clone();
     custody.pay_unknown(owner("alice").public(), USD, 40);
     custody.restore(&backup);
-    custody.home.wait(Span::seconds(1));
     custody.recover();
     custody.repair().unwrap();
     assert_eq!(custody.locked("alice"), [50, 10].map(usd));
@@ -187,15 +184,18 @@ fn a_debt_on_an_open_ledger_takes_no_lien_until_a_repair_and_holds_its_familys_u
 #[test]
 #[should_panic = "the lien that was kept paid"]
 fn a_debt_takes_the_lien_that_lost_blocks_released() {
-    let mut custody = Custody::funded();
-    [9, 2].into_iter().for_each(|hours| _ = custody.lock("alice", 50, hours).unwrap());
+    let (mut custody, alice) = (Custody::funded(), owner("alice"));
+    custody.lock("alice", 50, 9).unwrap();
+    let account = SubAccount::numbered(1).key(&alice.public());
+    let upkeep = Upkeep::Lock { asset: USD, amount: usd(50), life: Span::hours(9) };
+    custody.home.run(&alice, Action::FundSubAccount { account, upkeep }).unwrap();
     let backup = custody.home.clone();
-    // The second lien was released, and its units were redeemed.
+    // She redeems what her sub-account's lien has released to her.
     custody.pay_unknown(owner("alice").public(), USD, 40);
     custody.restore(&backup);
     custody.recover();
     custody.repair().unwrap();
-    assert_eq!(custody.locked("alice"), [50, 10].map(usd), "the lien that was kept paid");
+    assert_eq!(custody.locked("alice"), [usd(50)], "the lien that was kept paid");
 }
 
 /// A known issue: the log does not tell a theft from a lost payment.
