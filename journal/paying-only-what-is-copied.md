@@ -31,4 +31,15 @@ A payment is lost if the backup has neither its slot's outcome nor its redemptio
 
 ## The cost
 
-COSTS
+One run each, with the example bridge and a window of 16, on four cores of a busy machine. The old program was a release build, and the new one a debug build.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| From `redeem`'s answer to the payment, median of 30 | 0.10 s | 0.50 s |
+| The slowest of those | 0.25 s | 0.86 s |
+| 320 redemptions in a row, until the last is paid | 1.9 s | 10.0 s |
+
+Observers report twice a second, so a gate pays at most about two windows a second. A custodian that needs more than 32 should set a larger window. A vault pays one window in each span of finality, and loses nothing.
+Nothing is paid while every observer is down, and `doctor` then reports `payments_wait`.
+
+A backup that is put in place by hand, or an override, skips the check in `restore`.
