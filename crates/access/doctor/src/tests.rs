@@ -334,6 +334,7 @@ fn a_closed_ledger_is_named_with_the_steps_that_are_left() {
         fix.clone()
     };
     assert!(fix(HOME, vec![], false).starts_with("have its operators propose `reopen-ledger`"));
+    assert!(fix(HOME, vec![LedgerId::VENUE], false).contains("`gate` again if it had one"));
     let all = "up to 6, then repair the link with ledger1, then propose `reopen-ledger`";
     assert!(fix(0, vec![LedgerId(1)], true).contains(all));
 }
@@ -511,5 +512,8 @@ fn a_gates_signer_is_silent_once_another_was_heard_long_after_it() {
             .for_each(|it| it.executed.stamp = Stamp(gap));
         let silent = facts.diagnose().into_iter().find(|it| it.code == "signer_silent");
         assert_eq!(silent.map(|it| it.code), expected);
+        facts.ledgers[1].gate.as_mut().unwrap().progress.phase = GatePhase::Reading;
+        let codes = facts.diagnose().into_iter().map(|it| it.code);
+        assert!(codes.eq(["gate_recovering"].into_iter().chain(expected)));
     }
 }
