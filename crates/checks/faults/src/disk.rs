@@ -87,6 +87,10 @@ impl Folder for Slowed<dyn Folder> {
         self.0.free_bytes()
     }
 
+    fn disk_bytes(&self) -> io::Result<u64> {
+        self.0.disk_bytes()
+    }
+
     fn lock(&self) -> io::Result<FolderLock> {
         self.0.lock()
     }

@@ -60,6 +60,9 @@ pub trait Folder: Send + Sync + 'static {
     /// How much more its disk has room for.
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// The size of its disk.
+    fn disk_bytes(&self) -> io::Result<u64>;
+
     /// Fails with [`io::ErrorKind::WouldBlock`] if somebody else holds the lock.
     fn lock(&self) -> io::Result<FolderLock>;
 

@@ -185,6 +185,10 @@ impl Folder for Place {
 
     /// A simulated disk fills only by a fault.
     fn free_bytes(&self) -> io::Result<u64> {
+        self.process.machine.0.free_bytes.lock().map_or(self.disk_bytes(), Ok)
+    }
+
+    fn disk_bytes(&self) -> io::Result<u64> {
         Ok(1 << 40)
     }
 

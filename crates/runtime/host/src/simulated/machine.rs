@@ -35,6 +35,7 @@ pub(super) struct Hardware {
     pub(super) disk: Mutex<Media>,
     pub(super) memory: Mutex<Media>,
     /// The fault to come, and how many more changes the disk takes before it.
+    pub(super) free_bytes: Mutex<Option<u64>>,
     pub(super) disk_fault: Mutex<Option<(DiskFault, u64)>>,
     pub(super) job_delay: Mutex<Range<Duration>>,
     pub(super) step_time: Mutex<Duration>,
@@ -76,6 +77,7 @@ impl Machine {
             random: Random::from_seed(world.random.u64()),
             disk: Mutex::default(),
             memory: Mutex::default(),
+            free_bytes: Mutex::default(),
             disk_fault: Mutex::default(),
             job_delay: Mutex::new(JOB_DELAY),
             step_time: Mutex::default(),
@@ -185,6 +187,11 @@ impl Machine {
     /// Ends or calls off [`fail_disk_after`](Self::fail_disk_after).
     pub fn mend_disk(&self) {
         *self.0.disk_fault.lock() = None;
+    }
+
+    /// Sets how much room its disk says that it has. No write fails for that.
+    pub fn set_free_bytes(&self, bytes: Option<u64>) {
+        *self.0.free_bytes.lock() = bytes;
     }
 
     /// Sets how long a job on a worker or the pool takes, syncs included.
