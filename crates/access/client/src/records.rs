@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
 use wire::{
-    BlockInfo, Event, KEYS, Key, Record, Refusal, ReplicaStatus, Restore, Role, Span, Stamp, decode,
+    BlockInfo, Coverage, Event, KEYS, Key, Record, Refusal, ReplicaStatus, Restore, Role, Span,
+    Stamp, decode,
 };
 
 use crate::backoff::Backoff;
@@ -132,6 +133,20 @@ impl Ledger {
     pub fn summaries(&self, after: u64, last_restore: Option<Restore>) -> Summaries {
         let restored = last_restore.map(|restore| restore.stamp);
         Summaries(self.reader(after, Source::Summaries { restored }))
+    }
+
+    /// What an observer has and lacks, unless it does not answer or has not opened its records.
+    pub async fn coverage_at(&self, observer: &Endpoint) -> Option<Coverage> {
+        let connection = self.redialer().dialer().open(observer).await.ok()?;
+        match connection.call(&Request::Coverage).await? {
+            Response::Coverage(coverage) => return Some(coverage),
+            Response::Refused(Refusal::Malformed { .. }) => {}
+            _ => return None,
+        }
+        // An observer of 0.5.0 does not know why its records begin where they do.
+        let Response::Held(runs) = connection.call(&Request::Held).await? else { return None };
+        let (first, last) = (runs.first()?.0, runs.last()?.1);
+        Some(Coverage::new(first, runs, last))
     }
 
     /// Whether this very block is part of the ledger, which must have gone past it or into a later term.

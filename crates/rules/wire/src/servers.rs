@@ -56,10 +56,60 @@ pub struct ServerGreeting {
 /// What an observer has on its disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Kept {
-    /// The term and index of the last entry that it has synced, once it has a snapshot.
+    /// The term and number of the last block whose entry and record it has synced, once it has a snapshot.
     pub synced: Option<(u64, u64)>,
-    /// For each `(after, last)`, it has a record or a summary of the blocks above `after`, up to `last`.
+    /// For each `(after, last)`, it has a record or a summary of the blocks above `after`, up to `last`,
+    /// unless its retention has dropped that.
     pub records: Vec<(u64, u64)>,
+}
+
+/// Which blocks an observer has a record or a summary of. A run is the block before it, and its last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Coverage {
+    /// Retention has dropped the blocks up to this one.
+    pub expired: u64,
+    /// In order, and apart.
+    pub runs: Vec<(u64, u64)>,
+    /// The block that they should reach.
+    pub last: u64,
+    /// Whether it cannot store records just now.
+    pub is_failing: bool,
+}
+
+impl Coverage {
+    pub fn new(expired: u64, runs: Vec<(u64, u64)>, last: u64) -> Self {
+        Self { expired, runs, last, is_failing: false }
+    }
+
+    /// The runs that it should have and lacks, at the start and the end as well as in between.
+    pub fn missing(&self) -> Vec<(u64, u64)> {
+        let (mut reached, mut missing) = (self.expired, vec![]);
+        for &(after, last) in self.runs.iter().chain(&[(self.last, self.last)]) {
+            missing.extend((reached < after).then_some((reached, after)));
+            reached = reached.max(last);
+        }
+        missing
+    }
+
+    /// The parts of its runs that lie in another.
+    pub fn within(&self, (after, last): (u64, u64)) -> impl Iterator<Item = (u64, u64)> + '_ {
+        self.runs.iter().map(move |it| (it.0.max(after), it.1.min(last))).filter(|it| it.0 < it.1)
+    }
+
+    /// What is missing here, and that none of the `others` has or has yet to execute.
+    pub fn beyond<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> Vec<(u64, u64)> {
+        let unexpired =
+            Vec::from_iter(others.into_iter().map(|it| Self { expired: 0, ..it.clone() }));
+        Self::missing_from_all(unexpired.iter().chain([self]))
+    }
+
+    /// The runs that are missing from each of `all`. With none, that is everything.
+    pub fn missing_from_all<'a>(all: impl IntoIterator<Item = &'a Self>) -> Vec<(u64, u64)> {
+        all.into_iter().fold(vec![(0, u64::MAX)], |so_far, next| {
+            let lacks = Self { runs: next.missing(), ..Self::default() };
+            so_far.into_iter().flat_map(|run| lacks.within(run)).collect()
+        })
+    }
 }
 
 /// A hash that every replica and observer makes at the same block.
@@ -135,6 +185,18 @@ mod tests {
     fn server(number: usize) -> ServerInfo {
         let identity = SecretKey::from_phrase(&number.to_string()).public();
         ServerInfo { identity, client_address: "a:1".into(), metrics_address: "a:2".into() }
+    }
+
+    #[test]
+    fn blocks_are_missing_at_the_start_and_the_end_too_unless_they_have_expired() {
+        let new = Coverage::new(0, vec![(10, 20), (30, 40)], 50);
+        assert_eq!(new.missing(), [(0, 10), (20, 30), (40, 50)]);
+        let old = Coverage::new(15, vec![(15, 25), (45, 60)], 60);
+        assert_eq!(old.missing(), [(25, 45)]);
+        assert_eq!(Coverage::missing_from_all([&new, &old]), [(25, 30), (40, 45)]);
+        assert_eq!(new.beyond([&old]), [(0, 10), (25, 30), (40, 45)]);
+        let behind = Coverage::new(0, vec![(0, 28)], 28);
+        assert_eq!(new.beyond([&old, &behind]), []);
     }
 
     fn list(observers: &[usize], feed_servers: &[usize]) -> LedgerServers {

@@ -175,6 +175,10 @@ pub enum Request {
     LinkRelays,
     /// To an observer. Answered by `Held`.
     Held,
+    /// To an observer. Answered by `Coverage`.
+    Coverage,
+    /// To a replica. Answered by `Base`, unless `LogFromBase` would be refused.
+    Base,
 }
 
 /// What can be asked of a ledger's certified state. `docs/state-format.md` has the answers' bytes.
@@ -286,6 +290,12 @@ pub enum Response {
     LinkRelays(Vec<LinkRelays>),
     /// The newest runs of blocks that have records or summaries, as in [`Kept::records`].
     Held(Vec<(u64, u64)>),
+    Coverage(Coverage),
+    /// The entry at which `LogFromBase` begins. It `will_last` if the log after it is whole and has room to grow.
+    Base {
+        index: u64,
+        will_last: bool,
+    },
 }
 
 /// How well one link is served, as a leader sees it.

@@ -310,6 +310,8 @@ impl Session {
             | Request::Kept(_)
             | Request::Fingerprints
             | Request::Held
+            | Request::Coverage
+            | Request::Base
             | Request::Summaries { .. } => {
                 return Err(Refusal::invalid("only a replica answers that"));
             }
