@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use wire::{Deployment, DeploymentId, Servers};
+use wire::{Deployment, DeploymentId, OBSERVERS_MIN, Servers};
 
 use crate::files::write_over;
 use crate::{Error, Result, bad_config, read_config};
@@ -53,15 +53,19 @@ pub fn write(deployment_file: &Path, deployment: &Deployment) -> Result<()> {
 }
 
 /// Reads the file again every second, for as long as the result is held. While the file is missing or
-/// wrong, the last good list stands.
-pub fn watch(deployment_file: &Path, deployment: &Deployment) -> watch::Receiver<Servers> {
-    let (path, id) = (path_beside(deployment_file), deployment.id);
+/// wrong, or takes the observers of the ledger with this `name` below their minimum, the last good list stands.
+pub fn watch(
+    deployment_file: &Path,
+    deployment: &Deployment,
+    name: &str,
+) -> watch::Receiver<Servers> {
+    let (path, id, name) = (path_beside(deployment_file), deployment.id, name.to_owned());
     let (sender, receiver) = watch::channel(deployment.servers.clone());
     std::thread::spawn(move || {
         let mut last_error = None;
         while !sender.is_closed() {
             std::thread::sleep(REREAD_GAP);
-            let error = reread(&path, id, &sender).err().map(|error| error.to_string());
+            let error = reread(&path, (id, &name), &sender).err().map(|error| error.to_string());
             let has_list = !sender.borrow().0.is_empty();
             if error.is_some() && error != last_error && (has_list || path.exists()) {
                 tracing::warn!(error, "keeping the last list of servers");
@@ -72,8 +76,16 @@ pub fn watch(deployment_file: &Path, deployment: &Deployment) -> watch::Receiver
     receiver
 }
 
-fn reread(path: &Path, id: DeploymentId, list: &watch::Sender<Servers>) -> Result<()> {
+fn reread(
+    path: &Path,
+    (id, name): (DeploymentId, &str),
+    list: &watch::Sender<Servers>,
+) -> Result<()> {
     let servers = read_at(path, id)?;
+    let observers = |list: &Servers| list.of(name).observers.len().min(OBSERVERS_MIN);
+    if observers(&servers) < observers(&list.borrow()) {
+        return Err(bad_config(path)(format!("it lists too few observers of {name}")));
+    }
     if *list.borrow() != servers {
         tracing::info!("the list of servers has changed");
         list.send_replace(servers);
@@ -102,16 +114,17 @@ mod tests {
         let (path, list) = (folder.path().join("servers.toml"), watch::Sender::default());
         let key = SecretKey::from_phrase("observer").public();
         std::fs::write(&path, text(ID, &key.to_string())).unwrap();
-        reread(&path, ID, &list).unwrap();
+        reread(&path, (ID, "Venue"), &list).unwrap();
 
         let foreign = text(DeploymentId([8; 16]), &SecretKey::from_phrase("").public().to_string());
         let misspelt = text(ID, &key.to_string()).replace("observer", "observers");
-        for wrong in [String::new(), text(ID, "12"), foreign, misspelt] {
+        let another_partys = text(ID, &key.to_string()).replace("venue", "saltmarsh");
+        for wrong in [String::new(), text(ID, "12"), foreign, misspelt, another_partys] {
             std::fs::write(&path, &wrong).unwrap();
-            assert!(reread(&path, ID, &list).is_err(), "{wrong}");
+            assert!(reread(&path, (ID, "Venue"), &list).is_err(), "{wrong}");
         }
         std::fs::remove_file(&path).unwrap();
-        assert!(reread(&path, ID, &list).is_err());
+        assert!(reread(&path, (ID, "Venue"), &list).is_err());
         assert!(list.borrow().of("Venue").has_observer(key));
     }
 }

@@ -95,7 +95,11 @@ impl Replica {
         options.tuning.silence = self.silence.into();
         Ok(replica::Config {
             ledger,
-            server_updates: Some(servers_file::watch(&self.deployment.path, &deployment)),
+            server_updates: Some(servers_file::watch(
+                &self.deployment.path,
+                &deployment,
+                &deployment.ledgers[ledger.index()].name,
+            )),
             deployment: Arc::new(deployment),
             replica,
             identity,
