@@ -6,6 +6,6 @@
 
 **Cause:** That file is not written back, and the next segment is made from it.
 
-**Fix:** None was tried.
+**Fix:** A spare that has lost its name is forgotten, and another is made.
 
-**Test:** None.
+**Test:** `a_deleted_blank_stops_no_write`.

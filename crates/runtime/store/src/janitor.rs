@@ -68,6 +68,8 @@ impl Janitor {
 
     /// Fills the first `bytes` of the blank for segment `number`, unless one can be recycled.
     pub(crate) fn fill(&mut self, number: u64, bytes: u64) -> Result<()> {
+        self.blanks.retain(|name| !deleted::is_deleted(&*self.folder, name));
+        self.filling.take_if(|it| deleted::is_deleted(&*self.folder, &it.name));
         if self.filling.is_none() && self.blanks.is_empty() {
             let name = blank_name(number);
             self.filling = Some(Filling { file: self.folder.create(&name)?, name, filled: 0 });

@@ -299,6 +299,35 @@ async fn emptied_store() -> (Machine, Store) {
     (machine, store)
 }
 
+/// A known issue, which no program can help: this is the same as a deletion just after the kill.
+#[tokio::test(start_paused = true)]
+#[should_panic = "holds_everything"]
+async fn files_that_are_deleted_just_before_a_kill_are_not_lost() {
+    let (machine, _store) = emptied_store().await;
+    machine.kill();
+    let (store, recovery) = open(&machine).await;
+    assert!(recovery.condition != SOUND, "the loss must at least be noticed");
+    assert!(store.snapshot().is_some() && holds_everything(&store).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_blank_stops_no_write() {
+    let machine = machine(1);
+    let host = machine.start();
+    let (store, _) = Store::open(&host, "data".as_ref(), TINY).await.unwrap();
+    store.vouch(None).await.unwrap();
+    let (folder, mut deleted) = (host.disk.folder("data".as_ref()).unwrap(), 0);
+    for end in (20..200).step_by(20) {
+        append_each(&store, entries(1, end - 20..end)).await;
+        save_snapshot(&store, id(1, end - 1), b"test").await.unwrap();
+        store.purge(id(1, end - 1)).await.unwrap();
+        store.verify().await.unwrap();
+        let blanks = folder.list().unwrap().into_iter().filter(|name| name.starts_with("blank-"));
+        deleted += blanks.map(|name| folder.remove(&name).unwrap()).count();
+    }
+    assert!(deleted > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn deleted_files_are_written_back_at_a_close() {
     let (machine, store) = emptied_store().await;
