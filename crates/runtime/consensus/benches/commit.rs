@@ -62,7 +62,7 @@ fn start(folder: &Path, arrivals: &Sender<(usize, Duration)>) -> Vec<(Runtime, C
             members: members.clone(),
             listen: addresses[seat].clone(),
             folder: folder.join(seat.to_string()),
-            observers: tidewater_consensus::Observers::NONE,
+            observers: tidewater_consensus::Observers::default(),
             tuning: Tuning::default(),
         };
         let threads = std::env::var("THREADS").map_or(1, |threads| threads.parse().unwrap());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use host::tls::{Identity, PublicKey};
 
-use crate::{Position, StartError};
+use crate::{Observers, StartError};
 
 /// Replicas in a group.
 pub const SEATS: usize = 5;
@@ -42,7 +42,7 @@ pub struct Config {
     pub listen: String,
     /// Holds the log, the vote and the snapshots.
     pub folder: PathBuf,
-    /// What it goes by until [`Consensus::hear_of_observers`](crate::Consensus::hear_of_observers).
+    /// Those that it goes by until [`Consensus::list_observers`](crate::Consensus::list_observers).
     pub observers: Observers,
     pub tuning: Tuning,
 }
@@ -62,18 +62,6 @@ impl Config {
             Some(_) => Err(StartError::WrongIdentity(self.seat)),
         }
     }
-}
-
-/// The last entry that the group's observers have synced. Of one that is silent, nothing is assumed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Observers {
-    pub slowest: Position,
-    pub furthest: Position,
-}
-
-impl Observers {
-    /// A group with no observers holds nothing.
-    pub const NONE: Self = Self { slowest: Position::END, furthest: Position::END };
 }
 
 /// Settings that trade time and space. None of them bears on safety.

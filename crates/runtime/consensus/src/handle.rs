@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use host::Host;
+use host::tls::PublicKey;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -19,7 +20,7 @@ use crate::node::{Node, Note};
 use crate::standby::{Shipper, Unshipped};
 use crate::supervisor::Supervisor;
 use crate::{BLOCK_BYTES_MAX, Config, Member, Position, Progress, Refusal, SEATS, Seat};
-use crate::{Held, Observers, Readiness, Screen, StartError, StateMachine, Status, Vitals};
+use crate::{Held, Readiness, Report, Screen, StartError, StateMachine, Status, Vitals};
 
 /// Notes that may wait for their reader. More are dropped.
 const NOTES_MAX: usize = 4096;
@@ -145,6 +146,11 @@ impl Consensus {
         self.node.peers.tell(to, Traffic::Control, Request::Note(note));
     }
 
+    /// The same for a large note, which no heartbeat waits behind.
+    pub fn send_large(&self, to: Seat, note: Bytes) {
+        self.node.peers.tell(to, Traffic::Snapshot, Request::Note(note));
+    }
+
     /// Sends a note to the other four replicas.
     pub fn broadcast(&self, note: Bytes) {
         self.node.peers.seats().for_each(|seat| self.send(seat, note.clone()));
@@ -193,9 +199,37 @@ impl Consensus {
         Shipper::from_base(self.node.clone()).await
     }
 
-    /// Says how far the observers have come. Purged entries are held until they all have them.
-    pub fn hear_of_observers(&self, observers: Observers) {
-        self.node.hold.hear(observers);
+    /// Purged entries are held until all of these observers have passed them.
+    pub fn list_observers(&self, listed: Vec<PublicKey>) {
+        self.node.hold.update(|observers| observers.relist(listed));
+    }
+
+    pub fn hear_observer(&self, observer: PublicKey, report: Report) {
+        self.node.hold.update(|observers| observers.hear(observer, report));
+    }
+
+    /// The index of the base that it would ship, and whether the log after that is whole and has room to grow.
+    pub async fn base(&self) -> Option<(u64, bool)> {
+        let store = self.node.store.lock().clone()?;
+        self.node.hold.base(&store).await
+    }
+
+    /// The newest entry that it neither has nor holds, if an observer may need that.
+    pub async fn lacking(&self) -> Option<Position> {
+        let store = self.node.store.lock().clone()?;
+        self.node.hold.lacking(&store).await
+    }
+
+    /// Some entries for a peer that is [`lacking`](Self::lacking) the `last` of them.
+    pub async fn entries_through(&self, last: Position) -> Option<Bytes> {
+        let store = self.node.store.lock().clone()?;
+        self.node.hold.entries_through(&store, last).await
+    }
+
+    /// Holds those, and returns whether it has.
+    pub async fn hold_earlier(&self, entries: &[u8]) -> bool {
+        let Some(store) = self.node.store.lock().clone() else { return false };
+        self.node.hold.take_earlier(&store, entries).await
     }
 
     pub fn held(&self) -> Held {

@@ -7,7 +7,9 @@
 //!
 //! | Module | Job |
 //! | --- | --- |
-//! | `config`, `error`, `machine`, `screen`, `status` | The public types |
+//! | `error`, `machine`, `screen`, `status` | The public types |
+//! | `observers` | Which entries the observers still need |
+//! | `config` | What a replica is told at its start |
 //! | `format` | Entries, votes and labels, as stored and sent |
 //! | `disk` | The data folder |
 //! | `hold` | The purged entries that an observer still needs |
@@ -36,6 +38,7 @@ mod leadership;
 mod machine;
 mod net;
 mod node;
+mod observers;
 mod raft;
 mod recovery;
 mod screen;
@@ -46,7 +49,7 @@ pub mod standby;
 mod status;
 mod supervisor;
 
-pub use config::{Config, HeldBound, Member, Observers, SEATS, Seat, Tuning};
+pub use config::{Config, HeldBound, Member, SEATS, Seat, Tuning};
 pub use disk::folder::{Contents, found, mark_backup, override_doubt, read_folder, skip_terms};
 pub use disk::memo::{FILE as ROSTER_FILE, RETIRED};
 pub use disk::ownership::{DRILL, REHEARSAL, mark_rehearsal, require_own_folder};
@@ -60,6 +63,7 @@ pub use machine::{
 pub use net::health::Vitals;
 pub use net::protocol::VERSION;
 pub use node::Note;
+pub use observers::{Observers, Report};
 pub use screen::{Screen, Screened};
 pub use status::{Progress, Readiness, Status};
 pub use store::{FileKind, Packed, Packer};

@@ -12,6 +12,7 @@
 //! | `execute` | Checks committed blocks again, and executes them on a thread of its own |
 //! | `sign` | Signs checkpoints, gathers certificates, and compares states with the peers |
 //! | `records` | Keeps what each block did, for the audit and the history |
+//! | `backfill` | Fetches the log that its peers hold for the observers, and that it lacks |
 //! | `feed_server` | Apart from the replicas: reads every block's events from two, and serves feeds |
 //! | `standby` | At another site: copies a follower's log, and checks it with `execute` |
 //! | `observer` | A standby that also keeps the records, and answers with parts of `serve` |
@@ -23,6 +24,7 @@
 
 mod anchor;
 mod attest;
+mod backfill;
 mod config;
 mod connection;
 mod error;

@@ -81,11 +81,6 @@ impl Node {
         (0..).zip(replicas).for_each(|(seat, it)| self.consensus.replace(seat, config::member(it)));
     }
 
-    /// Tells replication how much of the log its observers still need.
-    pub fn hold_log_for_observers(&self) {
-        self.consensus.hear_of_observers(self.reports.progress(&self.config.servers()));
-    }
-
     pub fn not_leader(&self) -> Refusal {
         Refusal::NotLeader { leader: self.leader() }
     }

@@ -1,7 +1,7 @@
 //! What a ledger's replicas tell each other outside the log: signatures, hashes and clocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use consensus::Seat;
+use consensus::{Position, Seat};
 use wire::{Checkpoint, Hash, LedgerId, ReplicaId, Signature, Stamp};
 
 use crate::anchor::Count;
@@ -67,6 +67,10 @@ pub enum Note {
         block: u64,
         signature: Signature,
     },
+    /// The sender lacks this entry, and an observer may need it.
+    AskHeld(Position),
+    /// Some entries that end with that one, or else nothing.
+    Held(Vec<u8>),
 }
 
 /// One replica's signature on a checkpoint.

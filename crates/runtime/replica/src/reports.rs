@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use consensus::{Observers, Position};
+use consensus::Position;
 use parking_lot::Mutex;
 use wire::{Kept, Key, LedgerServers, Span};
 
@@ -22,6 +22,16 @@ impl Report {
     }
 }
 
+/// What replication needs of a report.
+pub fn for_consensus(Kept { synced, records }: &Kept) -> consensus::Report {
+    let (term, index) = synced.unwrap_or_default();
+    consensus::Report { synced: Position { term, index }, runs: records.clone() }
+}
+
+pub fn keys_of(listed: &LedgerServers) -> Vec<[u8; 32]> {
+    listed.observers.iter().map(|it| it.identity.0).collect()
+}
+
 #[derive(Default)]
 pub struct Reports(Mutex<BTreeMap<Key, Report>>);
 
@@ -31,17 +41,6 @@ impl Reports {
         let mut reports = self.0.lock();
         reports.insert(observer, report);
         reports.retain(|observer, _| listed.has_observer(*observer));
-    }
-
-    /// How far the `listed` observers are known to have come.
-    pub fn progress(&self, listed: &LedgerServers) -> Observers {
-        let synced = |report: Option<Report>| {
-            let (term, index) = report.and_then(|it| it.kept.synced).unwrap_or_default();
-            Position { term, index }
-        };
-        let all = Vec::from_iter(self.of(listed).into_iter().map(synced));
-        let ends = all.iter().min().zip(all.iter().max());
-        ends.map_or(Observers::NONE, |(&slowest, &furthest)| Observers { slowest, furthest })
     }
 
     /// That of each `listed` observer, in order, if it has made one since this replica started.

@@ -19,6 +19,8 @@ use crate::{HeldBound, Observers, Position};
 /// Present once a snapshot has been taken with observers listed.
 const STARTED: &str = "started";
 const BASE: &str = "base";
+/// The observers' reports, while anything is held. Without them, a restart would leave no way to make room.
+const REPORTS: &str = "reports";
 
 pub(super) struct Files {
     folder: Arc<dyn Folder>,
@@ -28,6 +30,9 @@ pub(super) struct Files {
     run_bytes: u64,
     pub base: Option<Base>,
     pub has_started: bool,
+    pub saved: Option<Observers>,
+    /// How many runs it has dropped although no observer had their records, until that is counted.
+    pub given_up: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,12 +74,10 @@ fn piece_name(number: u64) -> String {
 impl Files {
     /// Removes whatever a crash left unfinished.
     pub fn open(folder: Arc<dyn Folder>, bound: HeldBound) -> io::Result<Self> {
-        let (runs, run_bytes, base, has_started) = Default::default();
-        let mut files = Self { folder, bound, runs, run_bytes, base, has_started };
-        files.base = match files.read(BASE) {
-            Err(error) if is_lost(&error) => None,
-            read => Some(read?),
-        };
+        let (runs, run_bytes, base, has_started, saved) = Default::default();
+        let mut files =
+            Self { folder, bound, runs, run_bytes, base, has_started, saved, given_up: 0 };
+        (files.base, files.saved) = (files.read_if_sound(BASE)?, files.read_if_sound(REPORTS)?);
         for name in files.folder.list()? {
             let is_of_base = name.starts_with(BASE);
             if let Some(run) = Run::named(&name) {
@@ -104,22 +107,65 @@ impl Files {
 
     /// The first entry that an observer which has `synced` this far may ask for. It asks for its last
     /// one again, in order to compare it.
-    pub fn first_needed(&self, synced: Position) -> Position {
+    fn first_needed(&self, synced: Position) -> Position {
         let base = self.base.as_ref().filter(|it| synced < it.until);
         base.map_or(synced, |it| synced.min(it.manifest.header.last.into()))
     }
 
     /// Adds the entries that follow `after`, which are not empty, unless it has some of them.
-    pub fn add(&mut self, after: Position, entries: &[Record], to: Observers) -> io::Result<()> {
+    pub fn add(&mut self, after: Position, entries: &[Record], to: &Observers) -> io::Result<()> {
         if after.index < self.end() {
             return Ok(());
         }
         let contents = with_checksum(&entries);
         let run = Run { after, last: entries[entries.len() - 1].position, bytes: size(&contents) };
-        self.make_room(run.bytes, to)?;
+        self.save(to)?;
+        self.make_room(run.bytes, to, after.index)?;
         self.write(&run.name(), &contents)?;
         self.note(run);
         Ok(())
+    }
+
+    /// The entry after which it has all, up to a log that begins after `purged`.
+    pub fn start_of(&self, purged: Position) -> Position {
+        let before = |it: &Position| self.run_with(it.index).map(|run| run.after);
+        std::iter::successors(Some(purged), before).last().unwrap_or(purged)
+    }
+
+    fn run_with(&self, index: u64) -> Option<Run> {
+        self.runs
+            .range(..index)
+            .next_back()
+            .map(|(_, run)| *run)
+            .filter(|it| index <= it.last.index)
+    }
+
+    /// Some entries that end with `last`, and the one before them.
+    pub fn entries_through(&self, last: Position) -> io::Result<Option<(Position, Vec<Record>)>> {
+        let Some(run) = self.run_with(last.index) else { return Ok(None) };
+        let mut entries: Vec<Record> = self.read(&run.name())?;
+        entries.retain(|it| it.position.index <= last.index);
+        Ok(entries.last().is_some_and(|it| it.position == last).then_some((run.after, entries)))
+    }
+
+    /// Adds a peer's entries, which end where a run or the log begins. Returns false if there is no room.
+    pub fn add_earlier(
+        &mut self,
+        mut after: Position,
+        mut entries: Vec<Record>,
+    ) -> io::Result<bool> {
+        let last = entries[entries.len() - 1].position;
+        let own = self.runs.range(..last.index).next_back().map_or(0, |(_, run)| run.last.index);
+        let known = entries.partition_point(|it| it.position.index <= own);
+        after = entries.drain(..known).next_back().map_or(after, |it| it.position);
+        let contents = with_checksum(&entries);
+        let run = Run { after, last, bytes: size(&contents) };
+        let fits = self.bytes() + run.bytes <= self.bytes_max()?;
+        if fits {
+            self.write(&run.name(), &contents)?;
+            self.note(run);
+        }
+        Ok(fits)
     }
 
     /// The next entries, if it has `after` and those that follow it.
@@ -132,10 +178,10 @@ impl Files {
         Ok(Some(entries).filter(|it| previous == after && !it.is_empty()))
     }
 
-    /// Begins a new base, with no pieces.
-    pub fn begin_base(&mut self, snapshot: &Snapshot, to: Observers) -> io::Result<()> {
+    /// Begins a new base, with no pieces. The log is `purged` through that index.
+    pub fn begin_base(&mut self, of: &Snapshot, to: &Observers, purged: u64) -> io::Result<()> {
         self.remove_base()?;
-        self.make_room(snapshot.size(), to)
+        self.make_room(of.size(), to, purged)
     }
 
     /// Returns the size of its file.
@@ -158,13 +204,21 @@ impl Files {
 
     /// The base, if the entries here lead from it to a log that is purged through this index.
     pub fn base_that_leads_to(&self, purged: u64) -> Option<&Base> {
-        let base = self.base.as_ref()?;
-        let mut reached = base.manifest.header.last.index;
+        self.base
+            .as_ref()
+            .filter(|it| self.reach(it.manifest.header.last.index, purged) == u64::MAX)
+    }
+
+    /// How far entries lead from the index `from`. They have no end if they meet the log.
+    fn reach(&self, from: u64, purged: u64) -> u64 {
+        let mut reached = from;
         while reached < purged {
-            let (_, run) = self.runs.range(..=reached).next_back()?;
-            reached = Some(run.last.index).filter(|last| *last > reached)?;
+            match self.runs.range(..=reached).next_back() {
+                Some((_, run)) if run.last.index > reached => reached = run.last.index,
+                _ => return reached,
+            }
         }
-        Some(base)
+        u64::MAX
     }
 
     /// Keeps such a base `until` a later entry, and returns whether there is one.
@@ -200,43 +254,106 @@ impl Files {
         Ok(())
     }
 
-    /// Removes what observers no longer need once they have `synced` this far.
-    pub fn release(&mut self, synced: Position) -> io::Result<()> {
-        while self.remove_oldest(synced)? {}
+    /// Has the next snapshot become the base, as after a first start, unless there is one.
+    pub fn start_again(&mut self) -> io::Result<()> {
+        if self.has_started && self.base.is_none() {
+            self.remove(STARTED)?;
+            self.has_started = false;
+        }
         Ok(())
+    }
+
+    /// Removes what every observer has passed.
+    pub fn release(&mut self, observers: &Observers) -> io::Result<()> {
+        let Some(passed) = observers.passed() else { return Ok(()) };
+        let is_spent = |files: &Self| files.oldest_before(files.first_needed(passed)).is_some();
+        if self.base.as_ref().is_some_and(|it| it.until <= passed) {
+            self.remove_base()?;
+        }
+        let is_outdated = self.saved.as_ref().is_some_and(|it| observers.has_less_than(it));
+        // A full disk must not keep this from freeing it, and no reports are better than old ones.
+        if (is_spent(self) || is_outdated) && self.save(observers).is_err() {
+            self.forget_reports()?;
+        }
+        while let Some(run) = self.oldest_before(self.first_needed(passed)) {
+            self.remove_run(run)?;
+        }
+        if self.bytes() == 0 { self.forget_reports() } else { Ok(()) }
     }
 
     /// Durably removes all entries and the base.
     pub fn clear(&mut self) -> io::Result<()> {
-        self.release(Position::END)?;
+        self.forget_reports()?;
+        self.remove_base()?;
+        while let Some(run) = self.oldest_before(Position::END) {
+            self.remove_run(run)?;
+        }
         self.folder.sync()
     }
 
-    /// Gives up the oldest of what some observer has. Blocks that none has are kept in preference to
-    /// later ones, which could not be executed without them.
-    fn make_room(&mut self, bytes: u64, observers: Observers) -> io::Result<()> {
+    /// Gives up the oldest of what can go with no loss of a record. Blocks that have none are kept in
+    /// preference to later ones, which could not be executed without them.
+    fn make_room(&mut self, bytes: u64, observers: &Observers, purged: u64) -> io::Result<()> {
         let bytes_max = self.bytes_max()?;
         while self.bytes() + bytes > bytes_max {
-            if !self.remove_oldest(observers.furthest)? {
-                return Err(io::Error::other("it has reached its bound"));
+            let base =
+                self.base.as_ref().map(|it| (Position::from(it.manifest.header.last), it.until));
+            // Finding the reach takes a step for each file, and is seldom needed.
+            let holds = |after, rule: &dyn Fn(u64) -> bool| {
+                rule(u64::MAX) || rule(self.reach(after, purged))
+            };
+            let is_recorded = |(from, until): (Position, Position)| {
+                holds(from.index, &|reach| observers.have_recorded(from.index, until, reach))
+            };
+            let may_drop = |&Run { after, last, .. }: &Run| {
+                holds(after.index, &|reach| observers.may_drop(after.index, last, reach))
+            };
+            let oldest = self.oldest_before(base.map_or(Position::END, |(from, _)| from));
+            match (base.is_some_and(is_recorded), oldest.filter(may_drop)) {
+                (true, _) => self.remove_base()?,
+                (false, Some(run)) => {
+                    self.given_up += u64::from(!is_recorded((run.after, run.last)));
+                    self.remove_run(run)?;
+                }
+                (false, None) => {
+                    // A bound that follows the free space may be low only for a moment.
+                    let kind = match self.bound.more_bytes {
+                        Some(_) => io::ErrorKind::QuotaExceeded,
+                        None => io::ErrorKind::StorageFull,
+                    };
+                    return Err(io::Error::new(kind, "it has reached its bound"));
+                }
             }
         }
         Ok(())
     }
 
-    /// Returns false if an observer that has `synced` this far needs all that is left.
-    fn remove_oldest(&mut self, synced: Position) -> io::Result<bool> {
-        if self.base.as_ref().is_some_and(|it| it.until <= synced) {
-            return self.remove_base().map(|()| true);
-        }
-        let oldest = self.runs.first_key_value().map(|(_, run)| *run);
-        let Some(run) = oldest.filter(|it| it.last < self.first_needed(synced)) else {
-            return Ok(false);
-        };
+    fn oldest_before(&self, needed: Position) -> Option<Run> {
+        self.runs.values().next().copied().filter(|it| it.last < needed)
+    }
+
+    fn remove_run(&mut self, run: Run) -> io::Result<()> {
         self.remove(&run.name())?;
-        self.runs.pop_first();
+        self.runs.remove(&run.after.index);
         self.run_bytes -= run.bytes;
-        Ok(true)
+        Ok(())
+    }
+
+    fn save(&mut self, observers: &Observers) -> io::Result<()> {
+        if self.saved.as_ref() != Some(observers) {
+            self.write(REPORTS, &with_checksum(observers))?;
+            self.saved = Some(observers.clone());
+        }
+        Ok(())
+    }
+
+    fn forget_reports(&mut self) -> io::Result<()> {
+        if self.saved.is_some() {
+            self.remove(REPORTS)?;
+            self.folder.sync()?;
+            self.saved = None;
+        }
+        Ok(())
     }
 
     /// The manifest goes first, since its name sorts first.
@@ -263,6 +380,13 @@ impl Files {
         match contents.split_last_chunk() {
             Some((value, sum)) if crc32fast::hash(value).to_le_bytes() == *sum => decode(value),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} is damaged"))),
+        }
+    }
+
+    fn read_if_sound<T: BorshDeserialize>(&self, name: &str) -> io::Result<Option<T>> {
+        match self.read(name) {
+            Err(error) if is_lost(&error) => Ok(None),
+            read => read.map(Some),
         }
     }
 

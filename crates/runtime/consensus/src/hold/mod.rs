@@ -1,10 +1,11 @@
 //! Keeps the committed entries that an observer has yet to sync, after the log has let them go.
 //!
 //! Observers make the records, so a block that none had executed would leave no record. Before a purge,
-//! the entries that one of them lacks are copied to `held/`, which only shippers read. While they keep
-//! up, nothing is written. No block waits for any of this, and a failure costs only those entries.
+//! the entries that one of them lacks are copied to `held/`, which only shippers and peers read. While they keep
+//! up, nothing is written. No block waits for any of this. [`Observers`] decides what may go.
 
 mod files;
+mod peers;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -19,7 +20,7 @@ use host::{Disk, Host, Worker};
 use parking_lot::Mutex;
 use store::{Manifest, Snapshot, Store};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::files::{Files, is_lost};
 use crate::format::Record;
@@ -30,6 +31,9 @@ use crate::{HeldBound, Observers, Position};
 const RUN_BYTES_MAX: u64 = 512 << 10;
 /// The log waits this many rounds of purges for a copy, so that a hung one cannot fill the disk.
 const ROUNDS_WAITED_MAX: usize = 8;
+/// It waits this many for one that fails, which outlasts a moment of full disk and needs little more of it.
+const ROUNDS_RETRIED_MAX: usize = 2;
+const RETRY_GAP: Duration = Duration::from_secs(1);
 /// The longest that a snapshot waits for a copy.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -62,7 +66,7 @@ struct State {
     base: Option<Position>,
     has_started: bool,
     is_failing: bool,
-    /// The entries up to this index have been copied, or given up.
+    /// The entries up to this index have been copied, are not needed, or have been given up.
     copied: u64,
     /// What the last few rounds wanted to purge, oldest first.
     rounds: VecDeque<u64>,
@@ -88,8 +92,8 @@ impl Hold {
         }
     }
 
-    pub fn hear(&self, observers: Observers) {
-        self.observers.send_if_modified(|it| std::mem::replace(it, observers) != observers);
+    pub fn update(&self, change: impl FnOnce(&mut Observers)) {
+        self.observers.send_modify(change);
     }
 
     pub fn held(&self) -> Held {
@@ -104,8 +108,9 @@ impl Hold {
         }
         let mut state = self.state.lock();
         state.rounds.push_back(through);
-        let is_full = state.rounds.len() > ROUNDS_WAITED_MAX;
-        let overdue = state.rounds.pop_front_if(|_| is_full).unwrap_or(0);
+        let waited = if state.is_failing { ROUNDS_RETRIED_MAX } else { ROUNDS_WAITED_MAX };
+        let late = state.rounds.len().saturating_sub(waited);
+        let overdue = state.rounds.drain(..late).next_back().unwrap_or(0);
         state.held.failures += u64::from(overdue > unneeded.max(state.copied));
         let allowed = through.min(unneeded.max(state.copied).max(overdue));
         (allowed > purged(store)).then_some(allowed)
@@ -118,20 +123,30 @@ impl Hold {
             let mut state = self.state.lock();
             (state.copied, state.rounds) = Default::default();
         }
-        drop(self.with_files(|_| Ok(())).await);
+        if let Ok(Some(saved)) = self.with_files(|files| Ok(files.saved.clone())).await {
+            self.update(|observers| observers.recall(saved));
+        }
+        let mut retry = pin!(sleep(Duration::ZERO));
+        let mut uncopied = None;
         loop {
-            let slowest = observers.borrow_and_update().slowest;
+            let latest = observers.borrow_and_update().clone();
             if self.held().bytes > 0 {
-                drop(self.with_files(move |files| files.release(slowest)).await);
+                drop(self.with_files(move |files| files.release(&latest)).await);
             }
-            tokio::select! {
+            let through = tokio::select! {
                 biased;
-                _ = wanted.changed() => {
-                    let through = *wanted.borrow_and_update();
-                    self.note(self.copy(store, through).await);
-                    self.state.lock().copied = through;
-                }
-                _ = observers.changed() => {}
+                _ = wanted.changed() => *wanted.borrow_and_update(),
+                Some(through) = async { retry.as_mut().await; uncopied } => through,
+                _ = observers.changed() => continue,
+            };
+            let copied = self.copy(store, through).await;
+            if copied.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::QuotaExceeded) {
+                (uncopied, self.state.lock().copied) = (None, through);
+                self.count_loss(copied);
+            } else {
+                uncopied = copied.is_err().then_some(through);
+                retry.set(sleep(RETRY_GAP));
+                self.note(copied);
             }
         }
     }
@@ -146,13 +161,14 @@ impl Hold {
         next: Position,
         manifest_of: impl Fn(&Snapshot) -> Manifest,
     ) {
-        let (observers, Some(own)) = (*self.observers.borrow(), store.snapshot()) else { return };
+        let (observers, Some(own)) = (self.observers(), store.snapshot()) else { return };
+        let Some(passed) = observers.passed() else { return };
         // The log shows a restore sooner. A backup's last entries may be ones that the ledger had replaced.
         let newest = store.last().map_or(next, Position::from);
         let is_restore = has_skipped(own.last().term, newest.term);
         let next =
             if is_restore && !has_skipped(own.last().term, next.term) { newest } else { next };
-        if observers == Observers::NONE || self.state.lock().has_started && !is_restore {
+        if self.state.lock().has_started && !is_restore {
             return;
         }
         let keeping = async {
@@ -160,22 +176,22 @@ impl Hold {
             // An observer that has nothing reports the position of the founding state, which has no hash.
             let is_hashed = own.header().hash.is_some();
             let until = if is_restore || !is_hashed { next } else { own.last().into() };
-            let is_needed = (is_restore || !has_started) && observers.slowest < until;
+            let is_needed = (is_restore || !has_started) && passed < until;
             // An observer may have missed an earlier restore too.
             let purged = purged(store);
             let extend = move |files: &mut Files| files.extend_base(purged, until);
             let has_older = is_needed && is_restore && self.with_files(extend).await?;
             if is_needed && !has_older {
-                let written = self.write_base(manifest_of(&own), own, until, observers).await;
+                let written = self.write_base(manifest_of(&own), own, until, purged).await;
                 if written.is_err() {
                     drop(self.with_files(Files::remove_base).await);
                 }
-                self.note(written);
+                self.count_loss(written);
             }
             self.with_files(Files::mark_started).await
         };
         if let Err(error) = patiently(keeping).await {
-            self.note(Err(error));
+            self.count_loss(Err(error));
         }
     }
 
@@ -187,7 +203,11 @@ impl Hold {
         let is_committed = store.id_at(end).is_some_and(|it| it.term == next.term);
         let through = if is_committed { end } else { own };
         if self.last_unneeded(store) < through {
-            self.note(patiently(self.copy(store, through)).await);
+            self.count_loss(patiently(self.copy(store, through)).await);
+        }
+        // Its entries will have a gap, which an observer can get past only from a snapshot.
+        if self.observers.borrow().passed().is_some_and(|it| it < next) {
+            drop(patiently(self.with_files(Files::start_again)).await);
         }
     }
 
@@ -215,6 +235,21 @@ impl Hold {
         self.with_files(choose).await
     }
 
+    /// Where [`start`](Self::start) is, and whether it will last. For that a quarter of the room must be
+    /// free, which leaves an observer the time to begin from it.
+    pub async fn base(&self, store: &Store) -> Option<(u64, bool)> {
+        let index = match self.start(store, store.snapshot().as_ref()).await.ok()?? {
+            Start::Base(manifest) => manifest.header.last.index,
+            Start::Snapshot(own) => return Some((own.last().index, true)),
+        };
+        let purged = purged(store);
+        let will_last = self.with_files(move |files| {
+            Ok(files.base_that_leads_to(purged).is_some()
+                && files.bytes() < files.bytes_max()? / 4 * 3)
+        });
+        Some((index, will_last.await.ok()?))
+    }
+
     /// `None` if the base that ends at `last` is gone.
     pub async fn piece(&self, last: store::LogId, number: u64) -> io::Result<Option<Bytes>> {
         unless_lost(self.with_files(move |files| files.piece(last, number)).await)
@@ -227,8 +262,8 @@ impl Hold {
 
     /// The index through which no observer needs the log.
     fn last_unneeded(&self, store: &Store) -> u64 {
-        let slowest = self.observers.borrow().slowest;
-        let needed = self.state.lock().base.map_or(slowest, |base| base.min(slowest));
+        let Some(passed) = self.observers.borrow().passed() else { return u64::MAX };
+        let needed = self.state.lock().base.map_or(passed, |base| base.min(passed));
         let (mut unneeded, mut above) = (purged(store), store.last().map_or(0, |it| it.index) + 1);
         while unneeded + 1 < above {
             let middle = unneeded.midpoint(above);
@@ -245,6 +280,10 @@ impl Hold {
         loop {
             let end = self.with_files(|files| Ok(files.end())).await?;
             let from = end.max(self.last_unneeded(store));
+            {
+                let mut state = self.state.lock();
+                state.copied = state.copied.max(from.min(through));
+            }
             let after = store.id_at(from).or(store.purged().filter(|it| it.index == from));
             let Some(after) = after.filter(|_| from < through) else { return Ok(()) };
             let entries = store.read(from + 1..through + 1, RUN_BYTES_MAX).await?;
@@ -252,8 +291,8 @@ impl Hold {
                 return Err(io::Error::other("the log has been purged meanwhile"));
             }
             let (entries, to) =
-                (Vec::from_iter(entries.into_iter().map(Record::from)), *self.observers.borrow());
-            self.with_files(move |files| files.add(after.into(), &entries, to)).await?;
+                (Vec::from_iter(entries.into_iter().map(Record::from)), self.observers());
+            self.with_files(move |files| files.add(after.into(), &entries, &to)).await?;
         }
     }
 
@@ -262,10 +301,10 @@ impl Hold {
         manifest: Manifest,
         snapshot: Snapshot,
         until: Position,
-        observers: Observers,
+        purged: u64,
     ) -> io::Result<()> {
-        let (own, mut bytes) = (snapshot.clone(), 0);
-        self.with_files(move |files| files.begin_base(&own, observers)).await?;
+        let (own, observers, mut bytes) = (snapshot.clone(), self.observers(), 0);
+        self.with_files(move |files| files.begin_base(&own, &observers, purged)).await?;
         for number in 0..manifest.pieces() {
             let own = snapshot.clone();
             let add = move |files: &mut Files| files.add_piece(number, &own.read_piece(number)?);
@@ -274,15 +313,21 @@ impl Hold {
         self.with_files(move |files| files.finish_base(manifest, until, bytes)).await
     }
 
-    /// Counts a failure, and logs the first of a series.
+    fn observers(&self) -> Observers {
+        self.observers.borrow().clone()
+    }
+
+    /// For work that cannot be tried again.
+    fn count_loss(&self, outcome: io::Result<()>) {
+        self.state.lock().held.failures += u64::from(outcome.is_err());
+        self.note(outcome);
+    }
+
+    /// Logs the first of a series of failures.
     fn note(&self, outcome: io::Result<()>) {
-        let mut state = self.state.lock();
-        let was_failing = std::mem::replace(&mut state.is_failing, outcome.is_err());
-        if let Err(error) = outcome {
-            state.held.failures += 1;
-            if !was_failing {
-                tracing::error!(%error, "cannot hold the log for observers, so records may have a gap");
-            }
+        let was_failing = std::mem::replace(&mut self.state.lock().is_failing, outcome.is_err());
+        if let (Err(error), false) = (outcome, was_failing) {
+            tracing::error!(%error, "cannot hold the log for observers, so records may have a gap");
         }
     }
 
@@ -299,6 +344,7 @@ impl Hold {
             };
             let (outcome, bytes_max) = (work(files), files.bytes_max());
             let mut state = state.lock();
+            state.held.failures += std::mem::take(&mut files.given_up);
             state.held.bytes = files.bytes();
             state.held.bytes_max = bytes_max.unwrap_or(state.held.bytes_max);
             state.base = files.base.as_ref().map(|it| it.manifest.header.last.into());

@@ -91,7 +91,7 @@ impl Node {
             host.random.clone(),
             Instant::now(),
         );
-        let hold = Hold::new(&host, &config.folder, config.tuning.held, config.observers);
+        let hold = Hold::new(&host, &config.folder, config.tuning.held, config.observers.clone());
         let node = Self {
             roster,
             peers,

@@ -43,7 +43,7 @@ impl StoreBuilder<Types, Log, State> for World {
             &host,
             "data".as_ref(),
             crate::Tuning::default().held,
-            crate::Observers::NONE,
+            crate::Observers::default(),
         );
         let (mut state, _) = State::new(
             machine.lock_owned().await,

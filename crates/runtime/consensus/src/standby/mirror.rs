@@ -22,7 +22,6 @@ use tokio::time::sleep;
 
 use super::Shipment;
 use crate::disk::folder;
-use crate::format::skip::has_skipped;
 use crate::format::{Entry, Record, decode, read_meta};
 use crate::node::endorsements::is_endorsed;
 use crate::raft::Chain;
@@ -68,6 +67,9 @@ impl From<store::Error> for Fault {
             store::Error::Damaged(damage) | store::Error::Unreadable(damage) => {
                 Self::Damaged(damage)
             }
+            store::Error::Disk(error) if error.kind() == io::ErrorKind::NotFound => {
+                Self::Damaged(format!("it has been deleted: {error}"))
+            }
             error => Self::Fatal(error.into()),
         }
     }
@@ -75,7 +77,13 @@ impl From<store::Error> for Fault {
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {
-        error.downcast::<store::Error>().map_or_else(|error| Self::Fatal(error.into()), Self::from)
+        match error.downcast::<store::Error>() {
+            Ok(error) => error.into(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                store::Error::from(error).into()
+            }
+            Err(error) => Self::Fatal(error.into()),
+        }
     }
 }
 
@@ -85,18 +93,18 @@ pub enum Purpose {
     /// Entries are synced as they arrive. A copy that is far behind in executing is given up for a new
     /// seed, so that the backup stays recent.
     Backup,
-    /// Every block is to be executed, so one that is far behind takes no more log until it has caught up.
-    /// The replicas hold the log until it is synced, so that is done lazily.
+    /// Every block is to be executed, so one that is far behind is never given up, and takes no more log
+    /// until it has caught up. The replicas hold the log until it is synced, so that is done lazily.
     Records,
 }
 
 pub struct Mirror {
     purpose: Purpose,
+    /// See [`Purpose`]. Tests lower it.
+    pub unchecked_bytes_max: u64,
     /// The bytes of the entries that wait in memory for [`LAZY_GAP`].
     lazy_bytes: AtomicUsize,
-    takes_unhashed: AtomicBool,
-    /// The end of an earlier copy, which the log must pass before the seed is loaded.
-    to_pass: Mutex<Option<Position>>,
+    takes_unsigned: AtomicBool,
     /// The next entry to be executed, once a state has been loaded.
     next: watch::Sender<u64>,
     group: String,
@@ -134,13 +142,13 @@ impl Mirror {
             store.write_no_zeros();
         }
         let (parts, unsynced) = (host.worker("snapshot", None), Semaphore::new(UNSYNCED_BYTES_MAX));
-        let (headers, received, checked, next, takes_unhashed, to_pass) = Default::default();
+        let (headers, received, checked, next, takes_unsigned) = Default::default();
         let unsynced = unsynced.into();
         Ok(Self {
             purpose,
+            unchecked_bytes_max: UNCHECKED_BYTES_MAX,
             lazy_bytes: 0.into(),
-            takes_unhashed,
-            to_pass,
+            takes_unsigned,
             next,
             group,
             store,
@@ -195,22 +203,10 @@ impl Mirror {
         Ok(self.store.verify().await?)
     }
 
-    /// Has it take a seed with no hash on one replica's word, as it takes the log. The first release's
-    /// snapshots have none. The first signed hash after it then checks both.
-    pub fn take_unhashed_seed(&self) {
-        self.takes_unhashed.store(true, Relaxed);
-    }
-
-    /// Has it load its seed only once its log has passed the `end` of an earlier copy, or a restore since.
-    pub fn defer_loading(&self, end: Option<Position>) {
-        *self.to_pass.lock() = end;
-    }
-
-    /// Whether its log has yet to get that far. One that is too long to keep unexecuted does not wait.
-    pub fn is_deferred(&self) -> bool {
-        let Some((end, last)) = self.to_pass.lock().zip(self.last()) else { return false };
-        let has_passed = last.index >= end.index || has_skipped(end.term, last.term);
-        !has_passed && self.checked().is_none() && self.unchecked_bytes() <= UNCHECKED_BYTES_MAX
+    /// Has it take its seed on one replica's word, as it takes the log. The first signed hash after it then
+    /// checks both. The signers of a backup's snapshot may have lost their seats since.
+    pub fn take_unsigned_seed(&self) {
+        self.takes_unsigned.store(true, Relaxed);
     }
 
     /// Where the seed is that a `shipment` begins, if it begins one.
@@ -218,17 +214,15 @@ impl Mirror {
         Some(decode::<Shipment>(shipment).ok()?.manifest?.header.last.into())
     }
 
-    /// The first block in a `shipment`, if it has any.
-    pub fn first_block_in(shipment: &[u8]) -> Option<bytes::Bytes> {
-        let entries = decode::<Shipment>(shipment).ok()?.entries.into_iter();
-        entries.flat_map(Entry::try_from).find_map(|it| crate::Entry::from(it).block)
+    /// The entries of a `shipment` that have blocks.
+    pub fn blocks_in(shipment: &[u8]) -> impl DoubleEndedIterator<Item = crate::Entry> + use<> {
+        let entries = decode::<Shipment>(shipment).unwrap_or_default().entries.into_iter();
+        entries.flat_map(Entry::try_from).map(crate::Entry::from).filter(|it| it.block.is_some())
     }
 
     /// Waits until all of its log has gone to the state machine, if every block is to be executed.
     pub async fn drain(&self) {
-        if let Some(last) = self.last().filter(|_| self.purpose == Purpose::Records)
-            && !self.is_deferred()
-        {
+        if let Some(last) = self.last().filter(|_| self.purpose == Purpose::Records) {
             drop(self.next.subscribe().wait_for(|next| *next > last.index).await);
         }
     }
@@ -266,7 +260,9 @@ impl Mirror {
         let Shipment { manifest, piece, entries, header } =
             decode(shipment).map_err(|_| Fault::Refused("it sent something unreadable"))?;
         if let Some(manifest) = manifest {
-            let is_trusted = manifest.header.hash.is_none() && self.takes_unhashed.load(Relaxed);
+            let is_own =
+                manifest.header.hash.is_none() || names_group(&manifest.header, &self.group);
+            let is_trusted = is_own && self.takes_unsigned.load(Relaxed);
             if self.store.last().is_some() || !(is_trusted || is_signed(&manifest.header)) {
                 return Err(Fault::Refused("two known replicas have not signed its snapshot"));
             }
@@ -297,20 +293,16 @@ impl Mirror {
     }
 
     async fn keep_within_bound(&self) -> Result<(), Fault> {
-        let mut excess = self.unchecked_bytes();
-        if self.purpose == Purpose::Records && self.checked().is_some() {
-            let has_room = |next: &u64| self.store.bytes_from(*next) <= UNCHECKED_BYTES_MAX;
-            drop(self.next.subscribe().wait_for(has_room).await);
-            // No snapshot can be had before the oldest header, however much log leads to that.
-            let oldest = self.headers.lock().front().map_or(0, |it| it.last.index);
-            let [unmatched, unexecuted] =
-                [oldest, *self.next.borrow()].map(|index| self.store.bytes_from(index));
-            excess = excess.min(unmatched).saturating_sub(unexecuted);
+        let has_room = |next: &u64| self.store.bytes_from(*next) <= self.unchecked_bytes_max;
+        match self.purpose {
+            _ if self.checked().is_none() => {}
+            Purpose::Records => drop(self.next.subscribe().wait_for(has_room).await),
+            Purpose::Backup if self.unchecked_bytes() > self.unchecked_bytes_max => {
+                return Err(Fault::Stuck("its execution cannot keep up".into()));
+            }
+            Purpose::Backup => {}
         }
-        match excess > UNCHECKED_BYTES_MAX && self.checked().is_some() {
-            true => Err(Fault::Stuck("its execution cannot keep up".into())),
-            false => Ok(()),
-        }
+        Ok(())
     }
 
     async fn append(
@@ -385,7 +377,7 @@ impl Mirror {
     pub async fn execute(&self, machine: &mut impl StateMachine) -> Fault {
         let executing = async {
             let mut received = self.received.subscribe();
-            let may_load = |_: &()| self.store.snapshot().is_some() && !self.is_deferred();
+            let may_load = |_: &()| self.store.snapshot().is_some();
             drop(received.wait_for(may_load).await);
             let file = self.store.snapshot().expect("a store keeps its snapshot");
             let (mut chain, cuts) = Chain::new(&file, watch::channel(vec![]).1);

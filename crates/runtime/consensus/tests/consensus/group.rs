@@ -57,7 +57,7 @@ impl Group {
             members: members.clone(),
             listen: holder(seat, 0).1.address,
             folder: FOLDER.into(),
-            observers: consensus::Observers::NONE,
+            observers: consensus::Observers::default(),
             tuning,
         };
         Self {

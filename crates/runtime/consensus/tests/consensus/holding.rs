@@ -4,17 +4,20 @@ use std::path::Path;
 
 use host::simulated::DiskImage;
 use tidewater_consensus::standby::{Mirror, Purpose, Shipper, Unshipped};
-use tidewater_consensus::{HeldBound, Observers, Position, Seat, Tuning, skip_terms};
+use tidewater_consensus::{HeldBound, Observers, Position, Report, Seat, Tuning, skip_terms};
 use tokio::time::sleep;
 
 use crate::group::{ALL, FOLDER, Group, bulky, fill, holder, ms, short_log};
 use crate::list::List;
 
+const OBSERVERS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
+const BOUND: u64 = 1_500_000;
+
 /// Restarts each replica in turn, with observers listed that have yet to report.
 async fn list_observers(group: &mut Group, blocks: &[String]) {
     for seat in ALL {
         group.kill(seat);
-        group.configs[usize::from(seat)].observers = Observers::default();
+        group.configs[usize::from(seat)].observers = Observers::new(OBSERVERS.into());
         group.start(seat).await;
         group.settle(blocks).await;
     }
@@ -32,9 +35,22 @@ fn executed(group: &Group, seat: Seat) -> Position {
     group.replica(seat).list.0.lock().position
 }
 
+/// One observer has come this far, and has every block since the index `after`.
+fn report_one(group: &Group, observer: usize, after: u64, synced: Position) {
+    for seat in group.running() {
+        let report = Report { synced, runs: vec![(after, synced.index)] };
+        group.consensus(seat).hear_observer(OBSERVERS[observer], report);
+    }
+}
+
 fn report(group: &Group, slowest: Position, furthest: Position) {
-    let observers = Observers { slowest, furthest };
-    group.running().into_iter().for_each(|it| group.consensus(it).hear_of_observers(observers));
+    report_one(group, 0, 0, slowest);
+    report_one(group, 1, 0, furthest);
+}
+
+async fn cramped_group(seed: u64) -> (Group, Vec<String>) {
+    let held = HeldBound { bytes: BOUND, more_bytes: Some(0) };
+    observed_group(seed, Tuning { held, ..short_log() }).await
 }
 
 fn held_files(group: &Group, seat: Seat) -> DiskImage {
@@ -58,9 +74,11 @@ async fn shipped(group: &Group, seat: Seat, after: Position) -> (usize, Option<U
 /// The seed's position and all blocks, once a new mirror has executed what `shipper` sends from `seat`.
 async fn copy(group: &Group, seat: Seat, mut shipper: Shipper) -> (Position, Vec<String>) {
     let site = group.world.machine(&format!("observer-{seat}")).start();
-    let mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None, Purpose::Records)
+    let mut mirror = Mirror::open(&site, Path::new("copy"), "test".into(), None, Purpose::Records)
         .await
         .unwrap();
+    // Far less than is held.
+    mirror.unchecked_bytes_max = 100_000;
     let (state, end, keys) =
         (List::default(), executed(group, seat), ALL.map(|it| holder(it, 0).1.key));
     let feeding = async {
@@ -133,9 +151,7 @@ async fn nothing_is_held_while_observers_keep_up_and_only_what_the_slowest_lacks
 
 #[tokio::test(start_paused = true)]
 async fn at_its_bound_it_keeps_the_oldest_blocks_that_no_observer_has_and_goes_on_voting() {
-    const BOUND: u64 = 1_500_000;
-    let tuning = Tuning { held: HeldBound { bytes: BOUND, more_bytes: Some(0) }, ..short_log() };
-    let (group, mut blocks) = observed_group(3, tuning).await;
+    let (group, mut blocks) = cramped_group(3).await;
     let dead = executed(&group, 0);
     report(&group, dead, dead);
     fill(&group, &mut blocks, 120).await;
@@ -152,6 +168,110 @@ async fn at_its_bound_it_keeps_the_oldest_blocks_that_no_observer_has_and_goes_o
     assert_eq!(shipped(&group, 0, dead).await, (0, Some(Unshipped::Gone)));
     let on_disk: usize = held_files(&group, 0).values().map(|it| it.len()).sum();
     assert!(on_disk as u64 <= BOUND + 1_000, "{on_disk}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_its_bound_it_keeps_the_blocks_that_lead_to_those_which_an_observer_has_skipped() {
+    for has_the_oldest in [false, true] {
+        let (group, mut blocks) = cramped_group(8).await;
+        let away = executed(&group, 0);
+        report(&group, away, away);
+        fill(&group, &mut blocks, 20).await;
+        let (lost_at, mut runs) = (executed(&group, 0).index, vec![]);
+        runs.extend(has_the_oldest.then_some((0, lost_at)));
+        fill(&group, &mut blocks, 5).await;
+        let seeded_at = executed(&group, 0).index;
+        for _ in 0..12 {
+            fill(&group, &mut blocks, 10).await;
+            let synced = executed(&group, 0);
+            let runs = [runs.clone(), vec![(seeded_at, synced.index)]].concat();
+            group.consensus(0).hear_observer(OBSERVERS[1], Report { synced, runs });
+        }
+        let (bytes, _) = shipped(&group, 0, away).await;
+        assert!(bytes > 25 * 30_000, "{bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restart_it_still_makes_room_for_the_blocks_that_no_observer_has() {
+    let (mut group, mut blocks) = cramped_group(9).await;
+    let dead = executed(&group, 0);
+    for _ in 0..12 {
+        report(&group, dead, executed(&group, 0));
+        fill(&group, &mut blocks, 10).await;
+    }
+    let away = executed(&group, 0);
+    report(&group, dead, away);
+    group.power_off(0);
+    group.start(0).await;
+    group.settle(&blocks).await;
+    fill(&group, &mut blocks, 35).await;
+    assert_eq!((shipped(&group, 0, away).await.1, group.consensus(0).held().failures), (None, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_observer_that_was_cut_off_executes_all_that_is_held_although_it_can_check_none_of_it() {
+    let (group, mut blocks) = observed_group(11, short_log()).await;
+    let site = group.world.machine("observer").start();
+    let opening = Mirror::open(&site, Path::new("copy"), "test".into(), None, Purpose::Records);
+    let (mut mirror, state) = (opening.await.unwrap(), List::default());
+    mirror.unchecked_bytes_max = 100_000;
+    // It makes no cut, so it keeps every hash that it is sent.
+    state.0.lock().cut_every = u64::MAX;
+    let feeding = async {
+        for more in [0, 60] {
+            fill(&group, &mut blocks, more).await;
+            group.settle(&blocks).await;
+            let (mut shipper, end) =
+                (group.consensus(0).ship(mirror.resume_after()).unwrap(), executed(&group, 0));
+            while mirror.last() != Some(end) {
+                let shipped = shipper.next(end).await.unwrap();
+                mirror
+                    .receive(&shipped.bytes, &ALL.map(|it| holder(it, 0).1.key), || ())
+                    .await
+                    .unwrap();
+            }
+            group.until("it has executed them", |_| state.0.lock().position == end).await;
+        }
+    };
+    let mut machine = state.clone();
+    tokio::select! {
+        () = feeding => assert_eq!(state.0.lock().blocks, blocks),
+        fault = mirror.execute(&mut machine) => panic!("{fault}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_is_taken_although_its_signers_have_lost_their_seats() {
+    let (group, mut blocks) = observed_group(12, short_log()).await;
+    fill(&group, &mut blocks, 20).await;
+    let mut shipper = group.consensus(0).ship_from_base().await.unwrap();
+    let first = shipper.next(executed(&group, 0)).await.unwrap().bytes;
+    for (name, is_taken) in [("another", false), ("test", true)] {
+        let site = group.world.machine(name).start();
+        let opening = Mirror::open(&site, Path::new("copy"), name.into(), None, Purpose::Records);
+        let (mirror, successors) = (opening.await.unwrap(), ALL.map(|it| holder(it, 1).1.key));
+        mirror.take_unsigned_seed();
+        assert_eq!(mirror.receive(&first, &successors, || ()).await.is_ok(), is_taken);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_with_no_observer_frees_nothing() {
+    let (mut group, mut blocks) = observed_group(10, short_log()).await;
+    let from = executed(&group, 0);
+    report(&group, from, from);
+    fill(&group, &mut blocks, 40).await;
+    group.consensus(0).list_observers(vec![]);
+    fill(&group, &mut blocks, 40).await;
+    assert_eq!(shipped(&group, 0, from).await.1, None);
+
+    let held = held_files(&group, 0);
+    group.kill(0);
+    group.configs[0].observers = Observers::default();
+    group.start(0).await;
+    group.settle(&blocks).await;
+    assert!(held_files(&group, 0) == held);
 }
 
 #[tokio::test(start_paused = true)]

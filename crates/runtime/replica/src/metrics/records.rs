@@ -17,7 +17,11 @@ impl Records {
     pub fn registered(self, registry: &mut Registry) -> Self {
         registry.register("record_failures", "Failures to write records", self.failures.clone());
         for (name, help, gauge) in [
-            ("record_gaps", "Runs of blocks that are missing between its records", &self.gaps),
+            (
+                "record_gaps",
+                "Runs of blocks that it should have and lacks, from the first to the last",
+                &self.gaps,
+            ),
             (
                 "history_kept_seconds",
                 "About how long a history may be away and still catch up from here",

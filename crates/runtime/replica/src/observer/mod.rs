@@ -6,6 +6,8 @@
 
 mod comparison;
 mod filler;
+#[cfg(test)]
+mod model;
 mod reports;
 mod session;
 
@@ -13,6 +15,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use consensus::Position;
 use consensus::standby::Fault;
@@ -28,10 +31,12 @@ use wire::{
 use self::comparison::{Comparison, Verdict};
 use crate::execute::{Head, Outputs, Progress};
 use crate::metrics::Metrics;
-use crate::records::Archive;
+use crate::records::{Archive, Lineage};
 use crate::serve::{Exports, Listening, Server, listen, seatless_status, start_desk};
 use crate::standby::{self, Observing, Standby};
 use crate::{Error, Options, monitor};
+
+const ASKING_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Config {
@@ -113,7 +118,10 @@ async fn start<R: Rules>(
     if options.monitoring {
         let listener = host.net.listen(&config.binding(&own.metrics_address)).await?;
         let (copy, metrics) = (standby.metrics.clone(), observer.metrics.clone());
+        let archive = archive.clone();
         let scrape = move || {
+            let missing = archive.coverage().map(|it| it.missing()).unwrap_or_default();
+            metrics.records.gaps.set(missing.len() as i64);
             std::future::ready(copy.render(|all| drop(metrics.records.clone().registered(all))))
         };
         tasks.spawn(monitor::server::serve(listener, Default::default(), scrape));
@@ -130,9 +138,23 @@ async fn start<R: Rules>(
     }));
     tasks.spawn(machine.keep_restored_state(config));
     tasks.spawn(archive.clone().keep());
+    tasks.spawn(tell_of_restores(archive.clone(), ledger.clone()));
     tasks.spawn(filler::run(observer.clone(), archive.clone(), ledger.clone()));
     tasks.spawn(reports::run(observer.clone(), archive, standby.metrics.clone(), ledger.clone()));
     Ok(standby)
+}
+
+/// Tells the archive which restores the running ledger has had, whenever it needs to know.
+async fn tell_of_restores(archive: Arc<Archive>, ledger: client::Ledger) {
+    loop {
+        let question = archive.question().await;
+        match ledger.overview().await {
+            Ok(it) => {
+                archive.clone().answer(question, it.at.term, Lineage(it.value.restores)).await
+            }
+            Err(_) => tokio::time::sleep(ASKING_GAP).await,
+        }
+    }
 }
 
 impl Config {

@@ -4,19 +4,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Connection, Ledger, Overflow};
+use consensus::Position;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEPT_RANGES_MAX, KEYS, Kept, Refusal, Restore, Role};
+use wire::{Coverage, KEPT_RANGES_MAX, KEYS, Kept, Refusal, Restore, Role};
 
 use super::Observer;
 use crate::records::Archive;
-use crate::standby;
+use crate::standby::{self, position_of};
 
 /// A replica keeps this much more log for each report that it has yet to get.
 const REPORT_GAP: Duration = Duration::from_millis(500);
 /// A connection that takes longer over a call is replaced.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// The report of an observer whose complete copy has synced its `log` this far, and whose `records` are
+/// synced this far. Its last run ends there, even if it is empty.
+pub(super) fn kept(log: Position, records: Position, coverage: &Coverage) -> Kept {
+    let Position { term, index } = log.min(records);
+    let lacks = Coverage::new(0, coverage.missing(), u64::MAX);
+    let has = Coverage { runs: lacks.missing(), ..lacks };
+    let mut records = Vec::from_iter(has.within((0, index.min(coverage.last))));
+    if records.last().is_none_or(|run| run.1 < index) {
+        records.push((index, index));
+    }
+    records.drain(..records.len().saturating_sub(KEPT_RANGES_MAX));
+    Kept { synced: Some((term, index)), records }
+}
 
 pub async fn run(
     observer: Arc<Observer>,
@@ -24,13 +39,9 @@ pub async fn run(
     copy: Arc<standby::Metrics>,
     ledger: Ledger,
 ) {
-    // The records up to a snapshot are synced before it is.
     let kept = || {
-        copy.reach().map_or_else(Kept::default, |(synced, checked)| {
-            let mut records = archive.held_through(checked.index);
-            records.truncate(KEPT_RANGES_MAX);
-            Kept { synced: Some((synced.term, synced.index)), records }
-        })
+        let reach = copy.synced().zip(archive.synced().map(position_of)).zip(archive.coverage());
+        reach.map_or_else(Kept::default, |((log, records), coverage)| kept(log, records, &coverage))
     };
     let report_for_ever = async |seat| {
         let mut last = None;
@@ -97,4 +108,13 @@ async fn compare(observer: &Observer, replica: &Connection, seat: usize) {
     {
         observer.compare(Some(seat), theirs);
     }
+}
+
+#[test]
+fn a_report_covers_what_has_expired_and_ends_at_the_last_synced_block() {
+    let at = |index| Position { term: 1, index };
+    let coverage = Coverage::new(10, vec![(10, 20), (30, 50)], 50);
+    let report = |log, records| kept(at(log), at(records), &coverage);
+    assert_eq!(report(60, 40), Kept { synced: Some((1, 40)), records: vec![(0, 20), (30, 40)] });
+    assert_eq!(report(25, 50), Kept { synced: Some((1, 25)), records: vec![(0, 20), (25, 25)] });
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wire::stream::{Consistency, Request, Response};
-use wire::{Origin, Refusal, Stamp};
+use wire::{Coverage, KEPT_RANGES_MAX, Origin, Refusal, Stamp};
 
 use super::Observer;
 use crate::connection::Reply;
@@ -50,9 +50,13 @@ impl Handler for Session {
                 reads.query_after(reply, query, block, self.calls.question(bytes).await);
             }
             Request::Held => {
-                let mut runs = archive.held_through(u64::MAX);
-                runs.drain(..runs.len().saturating_sub(wire::KEPT_RANGES_MAX));
+                let runs = archive.coverage().map_or(vec![], |it| newest(it).runs);
                 reply.send(Response::Held(runs));
+            }
+            Request::Coverage => {
+                let coverage = observer.require_sound().ok().and(archive.coverage());
+                let unopened = || Refusal::unavailable("this observer has not opened its records");
+                reply.answer(coverage.map(newest).map(Response::Coverage).ok_or_else(unopened));
             }
             Request::Records { after } => self.calls.stream(&reply, sender().records(after)),
             Request::Summaries { after, restored } => {
@@ -65,6 +69,12 @@ impl Handler for Session {
             _ => reply.refuse(Refusal::invalid("an observer does not answer that; ask a replica")),
         }
     }
+}
+
+/// Leaves out the oldest runs, if there are too many for an answer.
+fn newest(mut coverage: Coverage) -> Coverage {
+    coverage.runs.drain(..coverage.runs.len().saturating_sub(KEPT_RANGES_MAX));
+    coverage
 }
 
 impl Session {

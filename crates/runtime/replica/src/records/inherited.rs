@@ -9,10 +9,10 @@ use bytes::Bytes;
 use host::{Disk, Host, Worker};
 use wire::{Kept, OBSERVERS_MIN, Record, Refusal};
 
+use super::ancestry::Ancestry;
 use super::large::LargeRecords;
 use super::shelf::{Contents, newest_record_in};
-use super::taint::{self, Ancestry};
-use super::{READ_BYTES, SummaryBookmark};
+use super::{READ_BYTES, SummaryBookmark, segment, taint};
 use crate::execute::Head;
 
 pub struct Inherited(Worker<Files>);
@@ -138,7 +138,7 @@ impl Shelves {
             }
             match contents.read_or_explain(&mut bookmark, READ_BYTES) {
                 Ok(mut read) => {
-                    let number = |it: &Bytes| it.first_chunk().copied().map(u64::from_le_bytes);
+                    let number = |it: &Bytes| segment::number_of(it);
                     read.retain(|it| number(it) <= Some(last));
                     if read.is_empty() && bookmark.after > last {
                         return Ok(Found::Nothing);

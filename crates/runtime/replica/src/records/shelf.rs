@@ -19,10 +19,8 @@ const SEGMENTS_MIN: u64 = 8;
 /// Syncing little and often keeps the log's own syncs from queueing behind a large one.
 const UNSYNCED_BYTES_MAX: u64 = 512 << 10;
 const START: u64 = MAGIC.len() as u64;
-/// Where records for a gap are written, before they are put in place.
-const DRAFT: &str = "gap.draft";
-/// Ends the names of files that were set aside.
-const SET_ASIDE: &str = ".set-aside";
+/// Where fetched records are written, before they are put in a gap.
+pub const FETCHED: &str = "gap.draft";
 
 pub struct Shelf {
     folder: Arc<dyn Folder>,
@@ -57,14 +55,20 @@ pub struct Blocks {
 
 /// A file of records for a gap, which is synced and not yet in place.
 pub struct Draft {
-    pub blocks: Blocks,
+    name: &'static str,
+    blocks: Blocks,
     size: u64,
 }
 
 impl Draft {
-    /// `records` are made by [`segment::put`]. A folder has one draft at a time.
-    pub fn write(folder: &dyn Folder, blocks: Blocks, records: &[u8]) -> io::Result<Self> {
-        let file = folder.create(DRAFT)?;
+    /// `records` are made by [`segment::put`]. It replaces any draft with this `name`.
+    pub fn write(
+        folder: &dyn Folder,
+        name: &'static str,
+        blocks: Blocks,
+        records: &[u8],
+    ) -> io::Result<Self> {
+        let file = folder.create(name)?;
         file.write_at(0, MAGIC)?;
         let mut size = START;
         for piece in records.chunks(UNSYNCED_BYTES_MAX as usize) {
@@ -72,7 +76,7 @@ impl Draft {
             file.sync()?;
             size += piece.len() as u64;
         }
-        Ok(Self { blocks, size })
+        Ok(Self { name, blocks, size })
     }
 }
 
@@ -85,7 +89,7 @@ impl Shelf {
     /// Keeps the records up to block `last`, which the next will follow, and drops the later ones.
     /// `bytes_max` sets the size of each file.
     pub fn open(folder: Arc<dyn Folder>, bytes_max: u64, last: u64) -> io::Result<Self> {
-        let segments = segments_in(&*folder)?.into();
+        let segments = segments_in(&*folder, "")?.into();
         let mut shelf = Self { folder, bytes_max, segments, appending: None, last, unsynced: 0 };
         while let Some(ahead) = shelf.segments.pop_back_if(|segment| segment.after >= last) {
             shelf.remove(ahead)?;
@@ -143,26 +147,13 @@ impl Shelf {
         Ok(())
     }
 
-    /// Renames every file so that it is no longer read, in place of those that were set aside before.
-    pub fn set_aside(&mut self) -> io::Result<()> {
-        let earlier = self.folder.list()?.into_iter().filter(|name| name.ends_with(SET_ASIDE));
-        earlier.filter(|_| !self.segments.is_empty()).try_for_each(|it| self.folder.remove(&it))?;
-        self.appending = None;
-        while let Some(oldest) = self.segments.pop_front() {
-            let name = segment::name(oldest.after);
-            self.folder.rename(&name, &format!("{name}{SET_ASIDE}"))?;
-            self.folder.sync()?;
-        }
-        Ok(())
-    }
-
     /// Durably puts `draft` in a `gap`, which it must begin in.
-    pub fn insert(&mut self, Draft { blocks, size }: Draft, gap: Blocks) -> io::Result<()> {
+    pub fn insert(&mut self, Draft { name, blocks, size }: Draft, gap: Blocks) -> io::Result<()> {
         if blocks.last < gap.last {
             self.mark_gap(blocks.last)?;
             self.folder.sync()?;
         }
-        self.folder.rename(DRAFT, &segment::name(blocks.after))?;
+        self.folder.rename(name, &segment::name(blocks.after))?;
         self.place(Segment { after: blocks.after, size });
         self.folder.sync()
     }
@@ -207,6 +198,7 @@ impl Shelf {
     /// Adds `records`, made by [`segment::put`], which run from after block `previous` to `last`.
     pub fn append(&mut self, previous: u64, last: u64, records: &[u8]) -> io::Result<()> {
         if previous != self.last {
+            self.sync()?;
             *self = Self::open(self.folder.clone(), self.bytes_max, previous)?;
         }
         self.require_newest_in_place()?;
@@ -232,10 +224,14 @@ impl Shelf {
         self.appending.as_ref().map_or(Ok(()), |file| file.sync())
     }
 
+    pub fn is_synced(&self) -> bool {
+        self.unsynced == 0
+    }
+
     /// The files as they are now.
     pub fn contents(&self) -> Contents {
         let segments = self.segments.iter().copied().collect();
-        Contents { folder: self.folder.clone(), segments, last: self.last }
+        Contents { folder: self.folder.clone(), suffix: String::new(), segments, last: self.last }
     }
 
     /// A file that was deleted or cut short still takes writes, which nobody could read.
@@ -264,9 +260,11 @@ impl Shelf {
     }
 }
 
-fn segments_in(folder: &dyn Folder) -> io::Result<Vec<Segment>> {
-    let sized = |after| Ok(Segment { after, size: folder.open(&segment::name(after))?.size()? });
-    folder.list()?.iter().filter_map(|name| segment::parse_name(name)).map(sized).collect()
+pub fn segments_in(folder: &dyn Folder, suffix: &str) -> io::Result<Vec<Segment>> {
+    let size = |after| folder.open(&(segment::name(after) + suffix))?.size();
+    let names = folder.list()?;
+    let starts = names.iter().filter_map(|name| segment::parse_name(name.strip_suffix(suffix)?));
+    starts.map(|after| Ok(Segment { after, size: size(after)? })).collect()
 }
 
 /// The block that the newest file in `folder` follows.
@@ -276,9 +274,22 @@ pub fn newest_in(folder: &dyn Folder) -> io::Result<Option<u64>> {
 
 /// The newest block that a shelf in `folder` could be opened at and keep its records.
 pub fn last_in(folder: &dyn Folder) -> io::Result<Option<u64>> {
-    let Some(after) = newest_in(folder)? else { return Ok(None) };
-    let file = folder.open(&segment::name(after))?;
-    Ok(Some(end_by(&*file, file.size()?, u64::MAX)?.map_or(after, |(number, _)| number)))
+    newest_in(folder)?.map(|after| last_of(folder, after, "")).transpose()
+}
+
+fn last_of(folder: &dyn Folder, after: u64, suffix: &str) -> io::Result<u64> {
+    let file = folder.open(&(segment::name(after) + suffix))?;
+    Ok(end_by(&*file, file.size()?, u64::MAX)?.map_or(after, |(number, _)| number))
+}
+
+/// The same, but a newest file that cannot be read counts as empty.
+pub fn end_of(folder: &dyn Folder) -> io::Result<Option<u64>> {
+    match last_in(folder) {
+        Err(error) if error.get_ref().is_some_and(|it| it.is::<host::Unreadable>()) => {
+            newest_in(folder)
+        }
+        last => last,
+    }
 }
 
 /// The newest record in `folder` that can be read.
@@ -311,6 +322,8 @@ fn are_gone(error: &io::Error) -> bool {
 #[derive(Clone)]
 pub struct Contents {
     folder: Arc<dyn Folder>,
+    /// What follows the usual name of each file.
+    suffix: String,
     pub segments: Vec<Segment>,
     pub last: u64,
 }
@@ -333,8 +346,14 @@ impl Bookmark {
 impl Contents {
     /// What `folder` holds, which this leaves as it is.
     pub fn of(folder: Arc<dyn Folder>) -> io::Result<Self> {
-        let (segments, last) = (segments_in(&*folder)?, last_in(&*folder)?.unwrap_or(0));
-        Ok(Self { folder, segments, last })
+        Self::named(folder, String::new())
+    }
+
+    /// The same for the files whose names end in `suffix`.
+    pub fn named(folder: Arc<dyn Folder>, suffix: String) -> io::Result<Self> {
+        let segments = segments_in(&*folder, &suffix)?;
+        let last = segments.last().map_or(Ok(0), |it| last_of(&*folder, it.after, &suffix))?;
+        Ok(Self { folder, suffix, segments, last })
     }
 
     /// Deletes each file that `is_unneeded`, given the block before it and the last that it may hold.
@@ -412,7 +431,7 @@ impl Contents {
         let segment = &self.segments[following.checked_sub(1).ok_or((self.oldest(), None))?];
         let place = bookmark.place.filter(|(after, _)| *after == segment.after);
         let offset = place.map_or(START, |(_, offset)| offset);
-        let name = segment::name(segment.after);
+        let name = segment::name(segment.after) + &self.suffix;
         let next = self.segments[following..].iter().find(|it| !it.is_gap());
         let records = (self.folder.open(&name))
             .and_then(|file| segment::read(&*file, offset, segment.size, wanted))

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use host::{Disk, Folder};
 use wire::{Block, BlockInfo, Effects, Event, Record, Stamp, decode, encode};
 
-use super::READ_BYTES;
-use super::segment;
-use super::shelf::{Blocks, Bookmark, Contents, Draft, Shelf, last_in};
+use super::shelf::{self, Blocks, Bookmark, Contents, Draft, Shelf, last_in};
+use super::{READ_BYTES, aside, segment};
 
-/// Unless they are given a bound, summaries take one part in this many of the disk that is free or
-/// theirs. That leaves most of it even where five replicas and a history share one.
+/// Unless they are given a bound, summaries take one part in this many of their disk. Its free space
+/// would not do, since a moment's shortage would delete them for good.
 const DISK_ONE_IN: u64 = 10;
+/// The file that names the last block which retention has dropped, so that those are not missed.
+const EXPIRED: &str = "expired";
 
 /// The only writer of one observer's summaries. Its calls block.
 pub struct Summaries {
@@ -25,8 +26,29 @@ pub struct Summaries {
     bytes_max: Option<u64>,
     /// `None` before the first use, and after a failure.
     shelf: Option<Shelf>,
-    /// The block that the state was last loaded at.
-    loaded: BlockInfo,
+    /// The last block that had been executed when they were last cut back.
+    reached: BlockInfo,
+}
+
+/// Where the summaries are to end.
+enum End {
+    At(u64),
+    /// That block's was left out as empty. It must now say how far they reach.
+    With(Box<Record>),
+}
+
+impl End {
+    fn open(self, folder: Arc<dyn Folder>) -> io::Result<Shelf> {
+        let last = match self {
+            Self::At(last) => return Shelf::open(folder, 0, last),
+            Self::With(last) => last,
+        };
+        let (previous, mut stored) = (last.effects.previous, vec![]);
+        segment::put(&mut stored, last.number, &encode(&last));
+        let mut shelf = Shelf::open(folder, u64::MAX, previous)?;
+        shelf.append(previous, last.number, &stored)?;
+        shelf.sync().map(|()| shelf)
+    }
 }
 
 /// The summaries that are held, and their bound.
@@ -34,27 +56,41 @@ pub struct Summaries {
 pub struct Held {
     pub contents: Arc<Contents>,
     pub bytes_max: u64,
+    /// Retention has dropped the blocks up to this one.
+    pub expired: u64,
 }
 
 impl Summaries {
     pub fn new(disk: Arc<dyn Disk>, path: PathBuf, bytes_max: Option<u64>) -> Self {
-        Self { disk, path, bytes_max, shelf: None, loaded: BlockInfo::default() }
+        Self { disk, path, bytes_max, shelf: None, reached: BlockInfo::default() }
     }
 
-    /// The state has been loaded at this block, so later records will be made again.
-    pub fn restart(&mut self, loaded: BlockInfo) {
-        self.loaded = loaded;
+    /// Durably drops those past block `last`, or puts them aside in a `set`.
+    /// `reached` is the last block that was executed.
+    pub fn cut_back(&mut self, last: u64, reached: BlockInfo, set: Option<u64>) -> io::Result<()> {
+        (self.shelf, self.reached) = (None, reached);
+        let folder = self.disk.folder(&self.path)?;
+        if read_expired(&*folder)?.is_some_and(|it| it > last) {
+            write_expired(&*folder, last)?;
+        }
+        // It needs the first summary that goes.
+        let end = self.end_at(folder.clone(), last)?;
+        if let Some(set) = set.filter(|_| last_in(&*folder).is_ok_and(|it| it > Some(last))) {
+            aside::keep(&*folder, last, set)?;
+        }
+        end.open(folder).map(drop)
     }
 
-    pub fn set_aside(&mut self) -> io::Result<()> {
-        self.shelf = None;
-        Shelf::open(self.disk.folder(&self.path)?, 0, u64::MAX)?.set_aside()
+    /// Notes that other observers' retention has dropped the blocks up to this one.
+    pub fn expire(&mut self, through: u64, records: &Contents) -> io::Result<Held> {
+        write_expired(&*self.disk.folder(&self.path)?, through)?;
+        self.add(records, records.oldest())
     }
 
-    /// Durably drops those past block `last`.
-    pub fn cut_back(&mut self, last: u64) -> io::Result<()> {
-        self.shelf = None;
-        self.open_through(self.disk.folder(&self.path)?, last).map(drop)
+    /// Makes a gap of any damage in the file that should have the summary after `block`.
+    pub fn examine(&mut self, block: u64, records: &Contents) -> io::Result<Held> {
+        self.shelf.as_mut().map_or(Ok(()), |shelf| shelf.examine(block))?;
+        self.add(records, records.oldest())
     }
 
     /// Durably puts `stored` summaries of these `blocks` in a `gap`. Returns all that is then held
@@ -66,42 +102,32 @@ impl Summaries {
         records: &Contents,
     ) -> io::Result<Held> {
         let folder = self.disk.folder(&self.path)?;
-        let draft = Draft::write(&*folder, blocks, stored)?;
+        let draft = Draft::write(&*folder, shelf::FETCHED, blocks, stored)?;
         self.shelf = None;
         Shelf::open(folder, 0, records.oldest())?.insert(draft, gap)?;
         self.add(records, records.oldest())
     }
 
-    /// Opens them, without any past block `last`.
-    fn open_through(&self, folder: Arc<dyn Folder>, last: u64) -> io::Result<Shelf> {
+    /// Where to open them, so that there are none past block `last`.
+    fn end_at(&self, folder: Arc<dyn Folder>, last: u64) -> io::Result<End> {
         let newest = match last_in(&*folder) {
             // That file stays, in case the error passes, and a new one follows it.
             Err(error) if error.get_ref().is_some_and(|it| it.is::<host::Unreadable>()) => last,
             newest => newest?.unwrap_or(0),
         };
-        let shelf = Shelf::open(folder.clone(), 0, newest)?;
-        if shelf.last() <= last {
-            return Ok(shelf);
+        if newest <= last {
+            return Ok(End::At(newest));
         }
-        let next = first_after(&shelf.contents(), last.saturating_sub(1));
+        let next = first_after(&Contents::of(folder)?, last.saturating_sub(1));
         let Some(next) = next.filter(|it| {
-            it.number > last && last == self.loaded.number && it.effects.previous < last
+            it.number > last && last == self.reached.number && it.effects.previous < last
         }) else {
-            return Shelf::open(folder, 0, last);
+            return Ok(End::At(last));
         };
-        // The summary of that block was left out as empty. It must now say how far they reach.
-        let (BlockInfo { stamp, height, .. }, previous) = (self.loaded, next.effects.previous);
+        let (BlockInfo { stamp, height, .. }, previous) = (self.reached, next.effects.previous);
         let block = Block { version: next.block.version, stamp, height, ..Block::default() };
         let effects = Effects { previous, ..Effects::default() };
-        let mut stored = vec![];
-        segment::put(
-            &mut stored,
-            last,
-            &encode(&Record { number: last, term: Record::SUMMARY_TERM, block, effects }),
-        );
-        let mut shelf = Shelf::open(folder, u64::MAX, previous)?;
-        shelf.append(previous, last, &stored)?;
-        shelf.sync().map(|()| shelf)
+        Ok(End::With(Record { number: last, term: Record::SUMMARY_TERM, block, effects }.into()))
     }
 
     /// Durably summarises the oldest of `records`, up to block `through`.
@@ -109,12 +135,20 @@ impl Summaries {
         let (folder, after) = (self.disk.folder(&self.path)?, records.oldest());
         let mut shelf = match self.shelf.take().filter(|shelf| shelf.last() <= after) {
             Some(shelf) => shelf,
-            None => self.open_through(folder.clone(), after)?,
+            None => self.end_at(folder.clone(), after)?.open(folder.clone())?,
         };
-        let usable = folder.free_bytes()?.saturating_add(shelf.contents().bytes());
-        let bytes_max = self.bytes_max.unwrap_or(usable / DISK_ONE_IN);
+        let bytes_max = self.bytes_max.unwrap_or(folder.disk_bytes()? / DISK_ONE_IN);
         shelf.set_bytes_max(bytes_max);
-        shelf.drop_before(shelf.contents().start_within(bytes_max))?;
+        let (contents, noted) = (shelf.contents(), read_expired(&*folder)?);
+        let start = contents.start_within(bytes_max);
+        // 0.5.0 noted nothing, and took its oldest to have expired once half of the room was used.
+        let has_expired =
+            start > contents.oldest() || noted.is_none() && contents.bytes() > bytes_max / 2;
+        let expired = noted.unwrap_or(0).max(if has_expired { start } else { 0 });
+        if noted != Some(expired) {
+            write_expired(&*folder, expired)?;
+        }
+        shelf.drop_before(start)?;
         let mut read = Ok(());
         if let Some((last, summaries)) = summarise(records, through, &mut read) {
             shelf.append(after, last, &summaries)?;
@@ -122,8 +156,18 @@ impl Summaries {
         }
         // What could be read is kept first, in case the rest never can be.
         read?;
-        Ok(Held { contents: self.shelf.insert(shelf).contents().into(), bytes_max })
+        Ok(Held { contents: self.shelf.insert(shelf).contents().into(), bytes_max, expired })
     }
+}
+
+/// A damaged file is as good as none.
+fn read_expired(folder: &dyn Folder) -> io::Result<Option<u64>> {
+    let noted = folder.read(EXPIRED)?.and_then(|it| decode::<(u64, u64)>(&it).ok());
+    Ok(noted.filter(|(block, inverse)| *block == !inverse).map(|(block, _)| block))
+}
+
+fn write_expired(folder: &dyn Folder, block: u64) -> io::Result<()> {
+    folder.replace(EXPIRED, &encode(&(block, !block)))
 }
 
 /// The stored summaries of the oldest file of `records`, if it ends by block `through`, and the

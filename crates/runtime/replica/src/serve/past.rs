@@ -1,16 +1,13 @@
 //! Answers a replica's readers of records, although it makes none.
 //!
-//! It sends what it kept under 0.4.0, for observers to copy. Until version 6 is active it passes the rest
-//! on from an observer, since the programs of that release know of none.
+//! It sends what it kept under 0.4.0, for observers to copy.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Connection, Endpoint, Overflow};
 use tokio::time::sleep;
-use wire::stream::{Request, Response};
-use wire::{Refusal, Stamp, Version};
+use wire::{Refusal, Stamp};
 
 use super::records::{require_restore, send_records};
 use super::{Reply, Services};
@@ -52,70 +49,13 @@ async fn send(
             Found::Nothing => break None,
         }
     };
-    Err(match (node.runs(Version::V6), later) {
-        (false, _) => forward(node, reply, (kind, bookmark.after()), later).await,
-        (true, Some(oldest)) => Refusal::RecordsGone { oldest },
-        (true, None) => Refusal::invalid(
+    Err(match later {
+        Some(oldest) => Refusal::RecordsGone { oldest },
+        None => Refusal::invalid(
             "this needs a newer Tidewater, which reads a ledger's records from its observers; \
              see docs/upgrading.md",
         ),
     })
-}
-
-/// Passes on the stream of the first observer that has one. `later` is where this replica's own files go on.
-///
-/// A history skips what is gone, so this says so only if every observer that it asks does.
-async fn forward(
-    node: &Node,
-    reply: &Reply,
-    (kind, after): (Kind, u64),
-    later: Option<u64>,
-) -> Refusal {
-    let request = match kind {
-        Kind::Records => Request::Records { after },
-        Kind::Summaries(restored) => Request::Summaries { after, restored },
-    };
-    let (observers, mut oldest) = (observers_to_ask(node), vec![]);
-    for observer in &observers {
-        let (deployment, ledger) = node.config.origin();
-        let Ok(source) = Connection::open(&node.host, observer, deployment, ledger).await else {
-            continue;
-        };
-        let (mut answers, mut has_begun) = (source.subscribe(0, &request, Overflow::Wait), false);
-        while let Some((_, answer)) = answers.next().await {
-            match answer {
-                Response::Refused(Refusal::RecordsGone { oldest: theirs }) => oldest.push(theirs),
-                Response::Refused(_) => {}
-                answer => {
-                    reply.connection.outbox.room().await;
-                    reply.send(answer);
-                    has_begun = true;
-                    continue;
-                }
-            }
-            break;
-        }
-        if has_begun {
-            return Refusal::unavailable("the observer that this replica read from has stopped");
-        }
-    }
-    let are_gone = !observers.is_empty() && oldest.len() == observers.len();
-    match oldest.into_iter().chain(later).min().filter(|_| are_gone) {
-        Some(oldest) => Refusal::RecordsGone { oldest },
-        None => Refusal::unavailable("no observer of this ledger can send its records just now"),
-    }
-}
-
-/// Those that follow the ledger, or else all. Replicas begin with different ones.
-fn observers_to_ask(node: &Node) -> Vec<Endpoint> {
-    let listed = node.config.servers();
-    let follow = node.reports.of(&listed).into_iter();
-    let follow = Vec::from_iter(follow.map(|it| it.is_some_and(|it| it.is_following(node.now()))));
-    let asked = listed.observers.iter().zip(&follow).filter(|it| *it.1 || !follow.contains(&true));
-    let mut asked = Vec::from_iter(asked.map(|(observer, _)| Endpoint::from(observer)));
-    let first = node.config.replica.index().checked_rem(asked.len());
-    asked.rotate_left(first.unwrap_or(0));
-    asked
 }
 
 /// Deletes the replica's own files as observers copy them, until none is left.

@@ -9,7 +9,7 @@ use wire::{Refusal, Stamp};
 
 use super::{Reply, Server};
 use crate::execute::Head;
-use crate::records::{Archive, Bookmark, SummaryBookmark};
+use crate::records::{Archive, Bookmark, Era, SummaryBookmark};
 
 pub struct Sender {
     server: Arc<dyn Server>,
@@ -26,9 +26,9 @@ impl Sender {
     pub async fn records(self, after: u64) -> Refusal {
         let mut bookmark = Bookmark::new(after);
         let Err(refusal): Result<Infallible, _> = async {
-            self.server.require_sound()?;
+            let era = self.begin()?;
             loop {
-                self.send(self.archive.read(&mut bookmark).await?).await?;
+                self.send(era, self.archive.read(&mut bookmark).await).await?;
             }
         }
         .await;
@@ -42,7 +42,7 @@ impl Sender {
         let differs =
             |head: &Option<Head>| head.as_ref().is_some_and(|it| last_restore(it) != restored);
         let Err(refusal): Result<Infallible, _> = async {
-            self.server.require_sound()?;
+            let era = self.begin()?;
             loop {
                 let read = tokio::select! {
                     biased;
@@ -54,15 +54,24 @@ impl Sender {
                     .borrow()
                     .iter()
                     .try_for_each(|it| require_restore(it, restored, &self.reply))?;
-                self.send(read?).await?;
+                self.send(era, read).await?;
             }
         }
         .await;
         refusal
     }
 
-    async fn send(&self, records: Vec<Bytes>) -> Result<(), Refusal> {
-        send_records(&*self.server, &self.reply, records).await
+    fn begin(&self) -> Result<Era, Refusal> {
+        self.server.require_sound().map(|()| self.archive.era())
+    }
+
+    /// The records must not have been cut back since the stream began, and must be of the state's history.
+    async fn send(&self, era: Era, read: Result<Vec<Bytes>, Refusal>) -> Result<(), Refusal> {
+        let restored = self.server.head().borrow().as_ref().and_then(last_restore);
+        if era != self.archive.era() || era.restored != restored {
+            return Err(Refusal::unavailable("this server is following a restore"));
+        }
+        send_records(&*self.server, &self.reply, read?).await
     }
 }
 

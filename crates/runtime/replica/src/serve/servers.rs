@@ -7,7 +7,7 @@ use wire::{Hash, KEPT_RANGES_MAX, Kept, Key, Refusal, ServerGreeting, Signature}
 
 use super::{Reply, Services};
 use crate::connection::Connection;
-use crate::reports::Report;
+use crate::reports::{Report, for_consensus};
 
 impl Services {
     /// Notes that `connection` is from the listed server `key`, if that has signed its `challenge`.
@@ -55,10 +55,18 @@ impl Services {
             return Err(Refusal::invalid("only a listed observer may report, after Identify"));
         };
         Refusal::unless_within("ranges", kept.records.len(), KEPT_RANGES_MAX)?;
+        self.node.consensus.hear_observer(observer.0, for_consensus(&kept));
         self.node.reports.hear(observer, Report { kept, heard_at: self.node.now() }, &listed);
-        self.node.hold_log_for_observers();
         Ok(Response::Accepted)
     }
+}
+
+/// Answers [`Base`](wire::stream::Request::Base).
+pub async fn base(services: Arc<Services>, reply: Reply) {
+    let base =
+        services.node.consensus.base().await.filter(|_| services.node.require_sound().is_ok());
+    let base = base.map(|(index, will_last)| Response::Base { index, will_last });
+    reply.answer(base.ok_or_else(|| Refusal::unavailable("this replica keeps no base")));
 }
 
 /// Sends this replica's recent hashes, and then each new one. Returns why it had to stop.

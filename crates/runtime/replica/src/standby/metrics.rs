@@ -43,11 +43,11 @@ impl Metrics {
         self.damaged.inc();
     }
 
-    /// The last entry that the complete copy has synced, and the last after which it was checked.
-    pub fn reach(&self) -> Option<(Position, Position)> {
+    /// The last block whose entry the complete copy has synced.
+    pub fn synced(&self) -> Option<Position> {
         let copy = self.complete.lock().clone()?;
         let (synced, _) = (*copy.synced.borrow())?;
-        Some((position_of(synced), copy.mirror.checked()?))
+        Some(position_of(synced))
     }
 
     /// `add` may register more.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::standby::{Fault, Mirror, Purpose};
-use consensus::{Position, Status, has_skipped};
+use consensus::{Entry, Position, Status, has_skipped};
 use host::Host;
 use ledger::Rules;
 use tokio::sync::{mpsc, watch};
@@ -28,7 +28,7 @@ pub(crate) use self::executor::config_for_execution;
 use self::folder::Folder;
 pub(crate) use self::metrics::Metrics;
 use self::source::Source;
-use crate::execute::{Machine, Outputs, Saver};
+use crate::execute::{History, Machine, Outputs, Saver};
 use crate::{Error, monitor};
 
 /// How often the folder notes its last block.
@@ -85,6 +85,7 @@ pub(crate) struct Standby<R> {
     group: String,
     folder: Folder,
     pub machine: Machine<R>,
+    history: Arc<dyn History>,
     source: Source,
     pub metrics: Arc<Metrics>,
     observing: Option<Observing>,
@@ -129,13 +130,14 @@ impl<R: Rules> Standby<R> {
         let saver = observing.as_ref().map_or(Saver::Standby, |it| Saver::Observer {
             offset: 5 * it.number as u64 + config.ledger.index() as u64,
         });
+        let history = outputs.history.clone();
         let machine = executor::start(host, config, (outputs, saver), tasks).await;
         let mut source = Source::new(host, config, status, metrics.clone())?;
         if observing.is_some() {
             source.seed_early::<R>(config);
         }
         let (host, group) = (host.clone(), config.group());
-        Ok(Self { host, group, folder, machine, source, metrics, observing })
+        Ok(Self { host, group, folder, machine, history, source, metrics, observing })
     }
 
     /// Its client of the ledger.
@@ -148,12 +150,10 @@ impl<R: Rules> Standby<R> {
             Some((number, noted)) => Some(self.resume(number, noted).await?),
             None => None,
         };
-        self.source.note_end(outgoing.and_then(|it| it.last));
         loop {
             let number = self.folder.sweep().await?;
             if let Some(copy) = self.open(number, None).await? {
                 let ended = self.keep(&copy, outgoing, false).await?;
-                self.source.note_end(ended.last.filter(|_| !copy.mirror.is_deferred()));
                 // The link says which is complete, even if `keep` was interrupted as it moved that.
                 if self.folder.current().await?.is_some_and(|(current, _)| current == number) {
                     outgoing = Some(ended);
@@ -197,11 +197,11 @@ impl<R: Rules> Standby<R> {
         outgoing: Option<Outgoing>,
         is_current: bool,
     ) -> Result<Outgoing, Error> {
-        let Self { folder, machine, source, metrics, observing, .. } = self;
+        let Self { folder, machine, history, source, metrics, observing, .. } = self;
         let (ledger, own) = (source.ledger.clone(), observing.as_ref().map(|it| it.identity));
         let tending = async {
             if !is_current {
-                take_over(folder, copy, outgoing).await?;
+                take_over(folder, copy, outgoing, history.clone()).await?;
                 metrics.show(copy);
                 metrics.seeds.inc();
             }
@@ -253,17 +253,28 @@ impl Copy {
             let synced = self.synced.borrow().map(|(block, _)| block);
             return synced.filter(|it| Some(position_of(*it)) == self.mirror.last());
         };
-        let wire::Block { stamp, height, .. } = LogEntry::read(entry.block?).ok()?.1;
-        Some(BlockInfo { number: entry.position.index, term: entry.position.term, stamp, height })
+        block_in(entry).map(|(block, _)| block)
     }
 }
 
-fn position_of(block: BlockInfo) -> Position {
+/// With its time by the wall clocks.
+fn block_in(Entry { position, block }: Entry) -> Option<(BlockInfo, Stamp)> {
+    let wire::Block { stamp, height, clock_offset, .. } = LogEntry::read(block?).ok()?.1;
+    let block = BlockInfo { number: position.index, term: position.term, stamp, height };
+    Some((block, Stamp(stamp.0.saturating_sub(clock_offset.0))))
+}
+
+pub(crate) fn position_of(block: BlockInfo) -> Position {
     Position { term: block.term, index: block.number }
 }
 
 /// Makes `copy` the complete one, once it has been checked and read back, and has passed the `outgoing` one.
-async fn take_over(folder: &Folder, copy: &Copy, outgoing: Option<Outgoing>) -> Result<(), Fault> {
+async fn take_over(
+    folder: &Folder,
+    copy: &Copy,
+    outgoing: Option<Outgoing>,
+    history: Arc<dyn History>,
+) -> Result<(), Fault> {
     let passed = outgoing.and_then(|it| it.last).unwrap_or_default();
     let block = loop {
         let synced = copy.synced.borrow().map(|(block, _)| block);
@@ -272,6 +283,8 @@ async fn take_over(folder: &Folder, copy: &Copy, outgoing: Option<Outgoing>) -> 
             _ => sleep(SEEDING_GAP).await,
         }
     };
+    // Only the outgoing copy could make its last records again.
+    history.save().await;
     copy.mirror.verify().await?;
     if let Some(old) = outgoing {
         folder.retain(old.number).await?;

@@ -8,14 +8,17 @@ use std::time::Duration;
 use client::{Client, Connection, Overflow};
 use consensus::standby::{Fault, Mirror};
 use consensus::{Member, Position, Status, has_skipped};
+use futures::future::{join, join_all};
 use host::Host;
 use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use wire::stream::{Request, Response};
-use wire::{KEYS, LogEntry, Origin, QUORUM, Refusal, Role, SecretKey, Span, Stamp, Version};
+use wire::{
+    Coverage, KEYS, LogEntry, Origin, QUORUM, Refusal, Role, SecretKey, Span, Stamp, Version,
+};
 
-use super::{Copy, Metrics, position_of};
+use super::{Copy, Metrics, block_in, position_of};
 use crate::config::{Config, member};
 use crate::error::LEADS;
 
@@ -28,7 +31,7 @@ const STAY_MIN: Duration = Duration::from_secs(2);
 /// The pause after a round of the replicas that brought nothing.
 const ROUND_GAP: Duration = Duration::from_millis(100);
 /// How long replicas that do not answer are waited for, once enough others have said that they lack
-/// what comes next. They may have it, and a restart takes less.
+/// what comes next. They may have it, and a restart takes less. An observer then asks whether to wait on.
 const GONE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a new copy begins with.
@@ -45,6 +48,14 @@ impl Seed {
     fn later(self) -> Self {
         if self == Self::Founding { Self::Base } else { Self::Newest }
     }
+}
+
+/// The snapshot that a replica keeps for observers to begin from.
+struct Base {
+    index: u64,
+    will_last: bool,
+    /// The replica's own.
+    term: u64,
 }
 
 /// Why one replica was left.
@@ -69,6 +80,11 @@ impl Left {
     }
 }
 
+/// Whether one of the `others` has gone past `block`, and has skipped none since.
+fn is_recorded_elsewhere(block: u64, others: &[Coverage]) -> bool {
+    others.iter().any(|it| it.last > block && it.missing().iter().all(|run| run.1 <= block))
+}
+
 /// The version of the ledger's first block.
 async fn first_version(replica: &Connection) -> Result<Version, Left> {
     let mut shipments = replica.subscribe(0, &Request::Log { after: Some((0, 0)) }, Overflow::Wait);
@@ -77,7 +93,7 @@ async fn first_version(replica: &Connection) -> Result<Version, Left> {
         let Some((_, Response::Log { shipment, .. })) = answer else {
             return Err(Left::after(answer));
         };
-        if let Some(bytes) = Mirror::first_block_in(&shipment) {
+        if let Some(bytes) = Mirror::blocks_in(&shipment).find_map(|it| it.block) {
             return LogEntry::read(bytes)
                 .map(|it| it.1.version)
                 .map_err(|it| Left::Other(it.to_string()));
@@ -103,7 +119,7 @@ pub struct Source {
     useless_seed: Option<Seed>,
     /// An observer's key, for which a leader sends the log.
     observer: Option<(SecretKey, Origin)>,
-    /// The last entry of the last copy that was given up.
+    /// Where no replica's log continued the last copy.
     reached: Option<Position>,
     may_be_of_first_release: bool,
     /// The founders and their state.
@@ -148,11 +164,6 @@ impl Source {
         self.first_seed = if self.founding.is_some() { Seed::Founding } else { Seed::Base };
     }
 
-    /// Notes that a copy has been given up, which had got this far.
-    pub fn note_end(&mut self, last: Option<Position>) {
-        self.reached = last.or(self.reached);
-    }
-
     pub fn move_on(&mut self) {
         self.seat = (self.seat + 1) % KEYS;
         self.ledger.survey_seats();
@@ -162,6 +173,7 @@ impl Source {
     pub async fn fill(&mut self, copy: &Copy) -> Fault {
         let mut seed = self.useless_seed.take().map_or(self.first_seed, Seed::later);
         let (mut lacking, mut gone_since) = (BTreeSet::new(), None);
+        let mut waits = 0u64;
         // A leader tells only an observer what it has.
         let (all, enough) = if self.observer.is_some() { (KEYS, QUORUM) } else { (KEYS - 1, 1) };
         let mut leader = None;
@@ -184,10 +196,17 @@ impl Source {
             if lacking.len() >= enough {
                 gone_since.get_or_insert_with(Instant::now);
             }
-            let is_gone = lacking.len() >= all
-                || lacking.len() >= enough
-                    && gone_since.is_some_and(|it| it.elapsed() > GONE_PATIENCE);
-            let is_gone = is_gone && self.fruitless >= KEYS;
+            let is_impatient = gone_since.is_some_and(|it| it.elapsed() > GONE_PATIENCE);
+            let mut is_gone = (lacking.len() >= all || is_impatient) && self.fruitless >= KEYS;
+            if is_gone && lacking.len() < all && self.is_worth_waiting(copy).await {
+                (is_gone, gone_since, waits) = (false, Some(Instant::now()), waits + 1);
+                if waits.is_power_of_two() {
+                    tracing::warn!(
+                        ?lacking,
+                        "waiting for the other replicas, which alone may have the next block"
+                    );
+                }
+            }
             let cause = match left {
                 Left::Fault(fault) => return fault,
                 Left::Gone => "its log does not continue this copy's".to_owned(),
@@ -205,6 +224,7 @@ impl Source {
                 seed = seed.later();
                 (lacking, self.fruitless) = Default::default();
             } else if is_gone {
+                self.reached = copy.mirror.last().or(self.reached);
                 copy.mirror.drain().await;
                 // A replica may hold the start of a log whose later part none has.
                 let end = copy.mirror.last();
@@ -214,6 +234,43 @@ impl Source {
                 sleep(ROUND_GAP).await;
             }
         }
+    }
+
+    /// Whether an observer should wait for the replicas that are away, since the others do not have
+    /// its next entry. It should if no other observer has that block, and waiting costs no later one.
+    async fn is_worth_waiting(&self, copy: &Copy) -> bool {
+        let Some(((key, _), last)) = self.observer.as_ref().zip(copy.mirror.last()) else {
+            return false;
+        };
+        let mut others = self.ledger.observers().await;
+        others.retain(|it| it.identity != Some(key.public()));
+        let ask = |it| timeout(GONE_PATIENCE, self.ledger.coverage_at(it));
+        let (bases, others) =
+            join(self.bases(GONE_PATIENCE), join_all(others.iter().map(ask))).await;
+        let others = Vec::from_iter(others.into_iter().flatten().flatten());
+        // After a restore, those that are away will give up what they hold.
+        let lasts =
+            |it: &Base| it.will_last && it.index > last.index && !has_skipped(last.term, it.term);
+        bases.iter().any(lasts) && !is_recorded_elsewhere(last.index, &others)
+    }
+
+    /// Those of the replicas that answer in time.
+    async fn bases(&self, patience: Duration) -> Vec<Base> {
+        let ask = async |seat| {
+            let replica = self.ledger.connect_to(seat).await.ok()?;
+            match join(replica.call(&Request::Status), replica.call(&Request::Base)).await {
+                (Some(Response::Status(status)), Some(Response::Base { index, will_last })) => {
+                    Some(Base { index, will_last, term: status.term })
+                }
+                _ => None,
+            }
+        };
+        join_all((0..KEYS).map(|seat| timeout(patience, ask(seat))))
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .collect()
     }
 
     /// If it `asks_leader`, an observer first proves who it is.
@@ -230,16 +287,12 @@ impl Source {
             let greeting = connection.identify(key, *origin, self.ledger.identities()[self.seat]);
             match timeout(2 * patience, greeting).await {
                 Ok(Ok(())) => {}
-                // It is of 0.4.0 or does not list this observer, so it has held nothing for it.
+                // It does not list this observer, so it has held nothing for it.
                 Ok(Err(refusal)) if !refusal.is_retryable() => return Left::Gone,
                 _ => return Left::Other("it does not answer the greeting".into()),
             }
         }
         let after = copy.mirror.resume_after().map(|it| (it.term, it.index));
-        if after.is_none() {
-            // Loading a state drops the later records, so the log must first show that it makes them again.
-            copy.mirror.defer_loading(self.reached.filter(|_| seed != Seed::Newest));
-        }
         let mut earliest = 0;
         if after.is_none() && seed != Seed::Newest {
             match timeout(2 * patience, self.earliest_seed(&connection)).await {
@@ -257,8 +310,15 @@ impl Source {
                 Err(_) => return Left::Other("it is silent".into()),
             }
         }
-        if seed == Seed::Base && self.may_be_of_first_release {
-            copy.mirror.take_unhashed_seed();
+        let mut useful = earliest..=u64::MAX;
+        if after.is_none() && seed == Seed::Base {
+            copy.mirror.take_unsigned_seed();
+            // A later base than another replica's would skip blocks.
+            let bases = self.bases(2 * patience).await;
+            let newest = bases.iter().map(|it| it.term).max().unwrap_or(0);
+            let bases =
+                bases.iter().filter(|it| it.index >= earliest && !has_skipped(it.term, newest));
+            useful = earliest..=bases.map(|it| it.index).min().unwrap_or(u64::MAX);
         }
         let request = match (after, seed) {
             (None, Seed::Founding) => Request::Log { after: Some((0, 0)) },
@@ -266,7 +326,6 @@ impl Source {
             _ => Request::Log { after },
         };
         let mut shipments = connection.subscribe(0, &request, Overflow::Wait);
-        let lacks_base = |is_refused: bool| is_refused && request == Request::LogFromBase;
         // A seed's first shipment is large too.
         let (began, mut quiet) =
             (Instant::now(), if after.is_none() { QUIET_MAX } else { patience });
@@ -274,19 +333,14 @@ impl Source {
             let is_seeding = copy.mirror.last().is_none();
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
                 Ok(Some((_, Response::Log { shipment, newest }))) => (shipment, newest),
-                // Release 0.4.0 keeps no base.
-                Ok(Some((_, Response::Refused(refusal))))
-                    if lacks_base(matches!(refusal, Refusal::Malformed { .. })) =>
-                {
-                    return Left::Gone;
-                }
                 Ok(other) => return Left::after(other),
                 Err(_) => return Left::Other("it is silent".into()),
             };
-            if is_seeding && Mirror::seed_in(&shipment).is_some_and(|it| it.index < earliest) {
+            if is_seeding
+                && Mirror::seed_in(&shipment).is_some_and(|it| !useful.contains(&it.index))
+            {
                 return Left::Gone;
             }
-            // Loading that state drops all records, so it waits until the log is known to follow it.
             if let Some((founders, state)) = &self.founding
                 && is_seeding
                 && seed == Seed::Founding
@@ -299,7 +353,8 @@ impl Source {
             self.metrics.received_bytes.inc_by(shipment.len() as u64);
             let (before, synced) = (copy.mirror.last(), copy.synced.clone());
             // A replica may be one entry short of the copy.
-            let reached = newest.filter(|(block, _)| Some(position_of(*block)) >= before);
+            let reached = newest.or_else(|| block_in(Mirror::blocks_in(&shipment).next_back()?));
+            let reached = reached.filter(|(block, _)| Some(position_of(*block)) >= before);
             let note = move || _ = reached.map(|it| synced.send_replace(Some(it)));
             match copy
                 .mirror
@@ -308,7 +363,9 @@ impl Source {
             {
                 Ok(true) => {}
                 Ok(false) => self.ledger.survey_seats(),
-                Err(Fault::Refused(_)) if lacks_base(is_seeding) => return Left::Gone,
+                Err(Fault::Refused(_)) if is_seeding && request == Request::LogFromBase => {
+                    return Left::Gone;
+                }
                 Err(Fault::Refused(cause)) => return Left::Other(cause.into()),
                 Err(fault) => return Left::Fault(fault),
             }
@@ -324,8 +381,7 @@ impl Source {
         }
     }
 
-    /// Loading a state drops the later records, and the log may not make them all again. So a new copy
-    /// begins before the end of the last only if the ledger has been restored since.
+    /// An earlier seed would lead to the last copy's dead end again, unless the ledger has been restored since.
     async fn earliest_seed(&self, replica: &Connection) -> Option<u64> {
         let Some(reached) = self.reached else { return Some(0) };
         let Response::Status(status) = replica.call(&Request::Status).await? else { return None };

@@ -25,6 +25,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("peers", &["node"]),
     ("records", &["execute", "peers"]),
     ("attest", &["node", "peers"]),
+    ("backfill", &["node", "peers"]),
     ("lead", &["execute", "node", "peers", "attest"]),
     ("sign", &["execute", "node", "peers", "lead"]),
     ("notices", &["node", "peers"]),
@@ -33,7 +34,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("standby", &["execute", "monitor"]),
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     ("feed_server", &["monitor", "serve", "standby"]),
-    ("routes", &["execute", "node", "peers", "attest", "lead", "sign", "serve"]),
+    ("routes", &["execute", "node", "peers", "attest", "backfill", "lead", "sign", "serve"]),
 ];
 
 /// These put the others together, and nothing imports them.

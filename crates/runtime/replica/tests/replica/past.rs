@@ -109,6 +109,8 @@ async fn observers_that_return_before_the_replicas_that_hold_the_log_wait_for_th
         }
         work(&group).await;
         for seat in 0..wiped {
+            // It would otherwise fetch what its peers hold.
+            group.seats[seat].machine.set_free_bytes(Some(0));
             group.seats[seat].power_off();
             group.seats[seat].machine.restore_disk(&DiskImage::default());
             group.seats[seat].start();
@@ -137,6 +139,7 @@ async fn observers_catch_up_from_a_leader_that_alone_holds_the_log() {
     work(&group).await;
     let [leader, followers @ ..] = group.ranks().await;
     for seat in followers {
+        group.seats[seat].machine.set_free_bytes(Some(0));
         group.seats[seat].power_off();
         group.seats[seat].machine.restore_disk(&DiskImage::default());
         group.seats[seat].start();
@@ -188,22 +191,7 @@ async fn a_replica_that_can_hold_no_log_still_votes_and_purges() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn until_version_6_a_replica_passes_records_on_and_never_calls_them_gone() {
-    let mut group = group_of(Version::V5, u64::MAX).await;
-    let last = work(&group).await + 100;
-    let records = read(group.observe(0, Request::Records { after: 0 }).await, 0, last).await;
-    for index in 0..2 {
-        for seat in 0..2 {
-            assert_eq!(from_replica(&group, seat, last).await, records);
-        }
-        group.observers[index].kill();
-    }
-    let refusal = from_replica(&group, 0, last).await.unwrap_err();
-    assert!(matches!(refusal, Refusal::Unavailable { .. }), "{refusal}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn from_version_6_a_replica_tells_a_reader_of_records_what_to_do() {
+async fn a_replica_tells_a_reader_of_records_what_to_do() {
     let refusal = from_replica(&group_of(Version::V6, u64::MAX).await, 0, 1).await.unwrap_err();
     assert!(
         matches!(refusal, Refusal::Invalid { .. }) && refusal.to_string().contains("observers")

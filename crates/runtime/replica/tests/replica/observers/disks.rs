@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use host::simulated::{DiskFault, Machine};
 
@@ -32,7 +31,7 @@ async fn first_answer(group: &Group, after: u64) -> Result<u64, Refusal> {
     }
 }
 
-fn restart_with_records_on(observer: &mut Observer, volume: &Machine) {
+pub fn restart_with_records_on(observer: &mut Observer, volume: &Machine) {
     observer.kill();
     observer.start_on(mount(observer.machine.start(), "records", volume));
 }
@@ -81,13 +80,12 @@ async fn a_damaged_record_is_never_served_and_is_fetched_again() {
         group.observers[0].machine.flip_bit(Path::new(FIRST_FILE), 8 * byte);
         let mut stream = group.observe(0, Request::Records { after: 0 }).await;
         let mut sound = records.iter().map(|it| Response::Record(wire::encode(it).into()));
-        let oldest = loop {
+        loop {
             match next(&mut stream).await {
-                Response::Refused(Refusal::RecordsGone { oldest }) => break oldest,
+                Response::Refused(Refusal::Unavailable { .. }) => break,
                 record => assert_eq!(Some(record), sound.next()),
             }
-        };
-        assert_eq!(group.first_record(0, oldest).await.unwrap().effects.previous, oldest);
+        }
         comes_to_serve(&group, 0, &records).await;
     }
 }
@@ -109,7 +107,10 @@ async fn a_file_that_is_damaged_or_of_a_later_format_stays_while_there_is_no_oth
         let before = group.observers[0].machine.disk_image().remove(path);
         group.observers[0].start();
         pass(500).await;
-        let Err(Refusal::RecordsGone { oldest }) = first_answer(&group, 0).await else { panic!() };
+        // The other observer may have them.
+        assert_eq!(first_answer(&group, 0).await.unwrap_err().code(), "unavailable");
+        pass(500).await;
+        let [(0, oldest)] = coverage(&group, 0).await.unwrap().missing()[..] else { panic!() };
         assert_eq!(first_answer(&group, oldest).await, Ok(oldest));
         pass(5_000).await;
         assert!(group.observers[0].machine.disk_image().remove(path) == before);
@@ -189,6 +190,22 @@ async fn records_go_on_after_their_files_are_deleted_or_emptied_under_a_running_
         assert!(group.observer_metric(0, "record_failures_total").await > 0.0);
         comes_to_serve(&group, 0, &group.records().await).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_observer_whose_copy_is_deleted_goes_on() {
+    let mut group = busy_ledger(1 << 20).await;
+    group.observers[0].kill();
+    let host = group.observers[0].machine.start();
+    group.observers[0].start_on(host.clone());
+    group.observer(0).await;
+    host.disk.folder("data".as_ref()).unwrap().remove_subfolder("copy-1").unwrap();
+    for _ in 0..3 {
+        run_often(&group).await;
+        pass(5_000).await;
+    }
+    assert!(!group.observers[0].running.as_ref().unwrap().is_finished());
+    comes_to_serve(&group, 0, &group.records().await).await;
 }
 
 #[tokio::test(start_paused = true)]

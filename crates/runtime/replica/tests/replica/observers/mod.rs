@@ -1,13 +1,17 @@
 //! Observers: what they answer, what they keep on disk, and how they recover.
 
 mod disks;
+mod losses;
 mod recovery;
+mod storms;
+
+use std::time::Duration;
 
 use host::simulated::World;
 use tidewater_replica::Options;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use wire::stream::{Consistency, RECORD_PART_BYTES_MAX, Request, Response};
-use wire::{Query, Record, Refusal, Span};
+use wire::{Coverage, Query, Record, Refusal, Span};
 
 use crate::group::{Group, Observer, next};
 use crate::notebook::{add, counter, send_urgent};
@@ -39,6 +43,11 @@ async fn comes_to_serve(group: &Group, index: usize, records: &[Record]) {
         Some(())
     };
     until("an observer serves the records", serves).await;
+}
+
+async fn coverage(group: &Group, index: usize) -> Option<Coverage> {
+    let endpoint = (&fixtures::observer(HOME, index).1).into();
+    timeout(Duration::from_secs(1), group.client.coverage_at(&endpoint)).await.ok()?
 }
 
 fn holdings() -> Query {

@@ -9,7 +9,7 @@ use crate::group::Seat;
 use crate::notebook::{SLIPS_NEXT, breach};
 use crate::summaries::{breaches, cramped, flood};
 
-fn wipe(observer: &mut Observer) {
+pub fn wipe(observer: &mut Observer) {
     observer.power_off();
     observer.machine.restore_disk(&DiskImage::new());
     observer.start();
@@ -93,7 +93,7 @@ async fn an_observer_whose_effects_differ_drops_those_records_and_is_seeded_agai
 }
 
 /// The blocks with a breach, and the restores, in the whole of what one observer gives a history.
-async fn history_at(group: &Group, index: usize) -> (Vec<u64>, Vec<Restore>) {
+pub async fn history_at(group: &Group, index: usize) -> (Vec<u64>, Vec<Restore>) {
     let overview = group.client.overview().await.unwrap();
     group.observer(index).await;
     let reader = group.client.summaries(0, overview.value.restores.last().copied());
@@ -107,11 +107,11 @@ async fn history_at(group: &Group, index: usize) -> (Vec<u64>, Vec<Restore>) {
     (blocks, overview.value.restores)
 }
 
-fn back_up(group: &Group) -> Vec<DiskImage> {
+pub fn back_up(group: &Group) -> Vec<DiskImage> {
     group.seats.iter().map(|it| it.machine.disk_image()).collect()
 }
 
-async fn restore(group: &mut Group, backups: &[DiskImage]) {
+pub async fn restore(group: &mut Group, backups: &[DiskImage]) {
     group.seats.iter_mut().for_each(Seat::power_off);
     for (seat, backup) in group.seats.iter_mut().zip(backups) {
         seat.machine.restore_disk(backup);
