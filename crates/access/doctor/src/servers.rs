@@ -25,8 +25,8 @@ pub struct Server {
     pub info: ServerInfo,
     /// What it said, or why it said nothing.
     pub status: Result<ReplicaStatus, String>,
-    /// An observer's runs of records and summaries, each as the block before it and its last.
-    pub held: Vec<(u64, u64)>,
+    /// What an observer has and lacks, once it has opened its records.
+    pub coverage: Option<Coverage>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -45,6 +45,17 @@ pub enum ServerState {
 }
 
 impl Server {
+    /// Gives it `wait` to answer.
+    pub async fn ask(ledger: &Ledger, role: ServerRole, info: ServerInfo, wait: Duration) -> Self {
+        let endpoint = Endpoint::from(&info);
+        let coverage = async {
+            let asking = (role == ServerRole::Observer).then(|| ledger.coverage_at(&endpoint))?;
+            timeout(wait, asking).await.ok()?
+        };
+        let (status, coverage) = join(timeout(wait, status_of(ledger, &endpoint)), coverage).await;
+        Self { role, info, status: status.unwrap_or_else(|_| Err("it is silent".into())), coverage }
+    }
+
     pub fn state(&self) -> ServerState {
         match &self.status {
             Ok(status) if status.role == Role::Follower => ServerState::Serving,
@@ -74,11 +85,7 @@ impl ServerFacts {
             };
         let lists = join_all((0..KEYS).map(async |it| timeout(wait, list_of(it)).await.ok()?));
         let ask = async |(role, info): (ServerRole, ServerInfo)| {
-            let answers = timeout(wait, answers_of(ledger, role, (&info).into())).await;
-            match answers.unwrap_or_else(|_| Err("it is silent".into())) {
-                Ok((status, held)) => Server { role, info, status: Ok(status), held },
-                Err(cause) => Server { role, info, status: Err(cause), held: vec![] },
-            }
+            Server::ask(ledger, role, info, wait).await
         };
         let servers = async {
             let LedgerServers { observers, feed_servers } = ledger.servers().await;
@@ -91,32 +98,19 @@ impl ServerFacts {
     }
 }
 
-async fn answers_of(
-    ledger: &Ledger,
-    role: ServerRole,
-    server: Endpoint,
-) -> Result<(ReplicaStatus, Vec<(u64, u64)>), String> {
+async fn status_of(ledger: &Ledger, server: &Endpoint) -> Result<ReplicaStatus, String> {
     let (deployment, id) = ledger.origin();
-    let opening = Connection::open(ledger.host(), &server, deployment, id);
-    let connection = opening.await.map_err(|error| error.to_string())?;
-    let held = async {
-        match role {
-            ServerRole::Observer => connection.call(&Request::Held).await,
-            ServerRole::FeedServer => None,
-        }
-    };
-    let (status, held) = join(connection.call(&Request::Status), held).await;
-    let held = if let Some(Response::Held(runs)) = held { runs } else { vec![] };
-    match status {
-        Some(Response::Status(status)) => Ok((status, held)),
+    let opening = Connection::open(ledger.host(), server, deployment, id);
+    match opening.await.map_err(|error| error.to_string())?.call(&Request::Status).await {
+        Some(Response::Status(status)) => Ok(status),
         Some(Response::Refused(refusal)) => Err(refusal.to_string()),
         _ => Err("it hung up".into()),
     }
 }
 
-/// Replicas of 0.4.0 give no list, and keep their own records.
 pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
     let (name, ServerFacts { servers, lists }) = (&ledger.name, &ledger.servers);
+    // With no replica to ask, the list is only what this machine has.
     if lists.iter().all(Option::is_none) {
         return vec![];
     }
@@ -152,31 +146,38 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
     findings
 }
 
-/// Names the newest gap that no observer could fill, or else the newest.
+/// Says that it cannot store records, or names the newest gap that no observer could supply, or else the newest.
 fn gaps(name: &str, observer: &Server, all: &[&Server]) -> Option<Finding> {
-    let gaps = Vec::from_iter(observer.held.windows(2).map(|runs| (runs[0].1, runs[1].0)));
-    let is_lost = |(after, last): &&(u64, u64)| {
-        !all.iter().flat_map(|it| &it.held).any(|run| run.0 <= *after && *last <= run.1)
-    };
-    let lost = gaps.iter().rfind(is_lost);
-    let (after, last) = lost.or(gaps.last())?;
+    let own = observer.coverage.as_ref()?;
+    let (gaps, lost) =
+        (own.missing(), own.beyond(all.iter().filter_map(|it| it.coverage.as_ref())));
+    let who = format!("the observer of {name} at {}", observer.info.client_address);
+    if own.is_failing {
+        let after = own.runs.last().map_or(0, |it| it.1);
+        return Some(Finding::error(
+            "records_failing",
+            format!("{who} cannot store the records after block {after}"),
+            "free space under its `records/`, or read its log for the cause. The replicas hold those \
+             blocks until their `held_bytes` reaches its bound",
+        ));
+    }
+    let (after, last) = lost.last().or(gaps.last())?;
     let others = match gaps.len() {
         1 => String::new(),
         count => format!(", in one of {count} gaps"),
     };
     Some(Finding::warning(
         "record_gap",
-        format!(
-            "the observer of {name} at {} has no records of blocks {} to {last}{others}",
-            observer.info.client_address,
-            after.saturating_add(1)
-        ),
-        match lost {
-            Some(_) => {
-                "no observer that answers has them all, so audits and histories cannot read across \
+        format!("{who} has no records of blocks {} to {last}{others}", after.saturating_add(1)),
+        match lost.is_empty() {
+            false => {
+                "no observer that answers has them, so audits and histories cannot read across \
                  them. Start any other observer that may have them"
             }
-            None => "wait while it copies them from another observer. If it lasts, read its log",
+            true => {
+                "wait while it copies them, and remove no other observer. If it lasts, check that it \
+                 reaches their ports, and read its log"
+            }
         },
     ))
 }

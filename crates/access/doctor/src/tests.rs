@@ -16,7 +16,7 @@ fn observed(ledger: LedgerId, status: ReplicaStatus) -> ServerFacts {
         role: ServerRole::Observer,
         info,
         status: Ok(status.clone()),
-        held: vec![(0, 90)],
+        coverage: Some(Coverage::new(0, vec![(0, 90)], 90)),
     };
     let servers = observers.iter().cloned().map(server).collect();
     let list = LedgerServers { observers, feed_servers: vec![] };
@@ -459,8 +459,12 @@ fn observers_that_are_down_behind_incomplete_or_on_one_machine_are_reported() {
     check(|it| observers(it).iter_mut().for_each(stop), &down);
     let rewind = |it: &mut Server| it.status.as_mut().unwrap().executed.stamp = Stamp(0);
     check(|it| rewind(&mut observers(it)[1]), &["observer_lagging"]);
-    check(|it| observers(it)[0].held = vec![(40, 90)], &[]);
-    let tear = |server: &mut Server| server.held = vec![(0, 10), (20, 90)];
+    let begin_late = |expired| Some(Coverage::new(expired, vec![(40, 90)], 90));
+    check(|it| observers(it)[0].coverage = begin_late(40), &[]);
+    check(|it| observers(it)[0].coverage = begin_late(0), &["record_gap"]);
+    let failing = || Coverage { is_failing: true, ..Coverage::new(0, vec![(0, 80)], 90) };
+    check(|it| observers(it)[0].coverage = Some(failing()), &["records_failing"]);
+    let tear = |it: &mut Server| it.coverage = Some(Coverage::new(0, vec![(0, 10), (20, 90)], 90));
     check(|it| tear(&mut observers(it)[1]), &["record_gap"]);
     check(|it| observers(it).iter_mut().for_each(tear), &["record_gap", "record_gap"]);
     check(|it| observers(it).truncate(1), &["no_spare_observer"]);
@@ -468,7 +472,7 @@ fn observers_that_are_down_behind_incomplete_or_on_one_machine_are_reported() {
     check(|it| observers(it).iter_mut().for_each(huddle), &["no_spare_observer"]);
     let forget = |it: &mut Facts| it.ledgers[HOME].servers.lists[3] = Some(Default::default());
     check(forget, &["server_lists_differ"]);
-    // Replicas of 0.4.0 keep their own records.
+    // No replica has given its list.
     check(|it| it.ledgers[HOME].servers = ServerFacts::default(), &[]);
 }
 

@@ -4,7 +4,9 @@
 use std::path::Path;
 
 use cluster::keys;
-use wire::{Deployment, Key, LedgerId, LedgerServers, OBSERVERS_MIN, Refusal, ServerInfo};
+use wire::{
+    Coverage, Deployment, Key, LedgerId, LedgerServers, OBSERVERS_MIN, Refusal, ServerInfo,
+};
 
 use crate::card::addresses;
 use crate::{Error, Result, files};
@@ -49,10 +51,44 @@ pub fn remove(deployment: &mut Deployment, ledger: LedgerId, identity: Key) -> R
     set(deployment, ledger, listed)
 }
 
+/// Refuses to take an observer away if it has blocks, or may have some, that those which `stay` lack.
+/// Of one that does not answer, the coverage is `None`.
+pub fn require_spare(leaving: Option<&Coverage>, stay: &[Option<Coverage>]) -> Result<()> {
+    let lacking = Coverage::missing_from_all(stay.iter().flatten());
+    let may_supply = |run: &(u64, u64)| {
+        leaving.is_none_or(|it| it.last < run.1 || it.within(*run).next().is_some())
+    };
+    let Some((after, last)) = lacking.into_iter().find(may_supply) else { return Ok(()) };
+    let blocks = match stay.iter().any(Option::is_some) {
+        true => format!("blocks {} to {last}, which the others lack", after.saturating_add(1)),
+        false => "some blocks, and no other observer answers".to_owned(),
+    };
+    Err(Error::invalid(format!(
+        "this observer may be the only one with the records of {blocks}; wait until `servers list` shows \
+         that another lacks none, or give them up with --lose-records"
+    )))
+}
+
 fn set(deployment: &mut Deployment, ledger: LedgerId, servers: LedgerServers) -> Result<()> {
     servers.check()?;
     let name = deployment.ledger(ledger)?.name.clone();
     deployment.servers.0.retain(|listed, _| !listed.eq_ignore_ascii_case(&name));
     deployment.servers.0.insert(name, servers);
     Ok(())
+}
+
+#[test]
+fn an_observer_is_spare_only_if_those_that_stay_have_all_that_it_may_have() {
+    let with = |expired, runs: &[_], last| Some(Coverage::new(expired, runs.to_vec(), last));
+    let (whole, new, pruned) =
+        (with(0, &[(0, 90)], 90), with(0, &[(50, 80)], 80), with(50, &[(50, 80)], 80));
+    let is_spare = |leaving: &Option<Coverage>, stay: [&Option<Coverage>; 2]| {
+        require_spare(leaving.as_ref(), &stay.map(Clone::clone)).is_ok()
+    };
+    for leaving in [&whole, &None, &with(0, &[], 20)] {
+        assert!(!is_spare(leaving, [&new, &None]) && !is_spare(leaving, [&None, &None]));
+        assert!(is_spare(leaving, [&new, &whole]) && is_spare(leaving, [&pruned, &None]));
+    }
+    assert!(is_spare(&new, [&new, &new]));
+    assert!(is_spare(&whole, [&new, &with(0, &[(0, 50), (70, 80)], 80)]));
 }

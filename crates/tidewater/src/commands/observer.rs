@@ -45,7 +45,7 @@ pub struct Observer {
     #[arg(long, value_name = "MIB", default_value_t = (Options::default().records_bytes_max >> 20) as u32)]
     records_mib: u32,
     /// How much disk the summaries of older records may take, which a history catches up from
-    /// [default: a tenth of the free disk]
+    /// [default: a tenth of the disk]
     #[arg(long, value_name = "MIB")]
     summaries_mib: Option<u32>,
     /// Use only processors that are otherwise idle, on a machine that also runs a replica

@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cluster::servers_file;
-use doctor::ServerFacts;
+use doctor::{Server, ServerFacts, ServerRole};
 use futures::future::join_all;
 use operations::{files, servers};
 use serde_json::json;
-use wire::{Deployment, Key, LedgerId, LedgerServers, ServerInfo};
+use wire::{Deployment, Key, LedgerId, LedgerServers, OBSERVERS_MIN, ServerInfo};
 
 use super::OwnLedger;
 use crate::failure::Outcome;
@@ -31,7 +31,7 @@ pub struct Servers {
 
 #[derive(clap::Subcommand)]
 enum Task {
-    /// Show the servers that the replicas list, and how far each has come
+    /// Show the servers that the replicas list, how far each has come, and how many blocks an observer lacks
     #[command(after_help = "Example:\n  tidewater operator servers list --ledger saltmarsh")]
     List {
         /// Only this ledger's
@@ -64,6 +64,9 @@ Example:
         ledger: OwnLedger,
         /// Its public key, as `servers list` shows it
         identity: Key,
+        /// Remove an observer although no other is seen to have all its records
+        #[arg(long)]
+        lose_records: bool,
     },
 }
 
@@ -78,11 +81,28 @@ impl Servers {
                 };
                 edit(&ledger, |deployment, id| servers::add(deployment, id, new), output)
             }
-            Task::Remove { ledger, identity } => {
+            Task::Remove { ledger, identity, lose_records } => {
+                if !lose_records {
+                    require_spare(&ledger, identity).await?;
+                }
                 edit(&ledger, |deployment, id| servers::remove(deployment, id, identity), output)
             }
         }
     }
+}
+
+/// Asks the observers in the file, since the replicas may not have been given that list yet.
+async fn require_spare(own: &OwnLedger, identity: Key) -> Outcome {
+    let mut deployment = own.deployment.read()?;
+    let id = ledger_named(&deployment, &own.ledger)?;
+    let listed = deployment.servers_of(id).observers;
+    servers::remove(&mut deployment, id, identity)?;
+    let Some(place) = listed.iter().position(|it| it.identity == identity) else { return Ok(()) };
+    let client = own.deployment.connect()?;
+    let ledger = client.ledger(id)?;
+    let ask = async |it| Server::ask(ledger, ServerRole::Observer, it, LOOK).await.coverage;
+    let mut coverages = join_all(listed.into_iter().map(ask)).await;
+    Ok(servers::require_spare(coverages.remove(place).as_ref(), &coverages)?)
 }
 
 fn read_cards(paths: &[PathBuf]) -> operations::Result<Vec<ServerInfo>> {
@@ -99,13 +119,20 @@ fn edit(
     change(&mut deployment, ledger)?;
     servers_file::write(&file.path, &deployment)?;
     let LedgerServers { observers, feed_servers } = deployment.servers_of(ledger);
-    let text = format!(
-        "{name} has {} observers and {} feed servers. Put {} beside the deployment file of each of its \
-         replicas and servers. Replicas read it again within a second.",
-        observers.len(),
-        feed_servers.len(),
-        servers_file::path_beside(&file.path).display()
-    );
+    let path = servers_file::path_beside(&file.path);
+    let next = match observers.len() {
+        ..OBSERVERS_MIN => format!(
+            "Its replicas take no list with fewer than {OBSERVERS_MIN} observers, so add those to {} first.",
+            path.display()
+        ),
+        _ => format!(
+            "Put {} beside the deployment file of each of its replicas and servers. Replicas read it \
+             again within a second.",
+            path.display()
+        ),
+    };
+    let counts = (observers.len(), feed_servers.len());
+    let text = format!("{name} has {} observers and {} feed servers. {next}", counts.0, counts.1);
     output.show(&json!({ "observers": observers, "feed_servers": feed_servers }), text)
 }
 
@@ -118,17 +145,23 @@ async fn list(file: &DeploymentFile, only: Option<String>, output: Output) -> Ou
         Vec::from_iter(servers.into_iter().map(|it| (ledger.name().to_owned(), it)))
     };
     let servers = join_all(ledgers.map(ask)).await.concat();
+    let missing = |server: &Server| server.coverage.as_ref().map(|it| it.missing());
+    let first_and_last =
+        |runs: Vec<(u64, u64)>| Vec::from_iter(runs.iter().map(|it| [it.0 + 1, it.1]));
     let rows = servers.iter().map(|(ledger, it)| {
         let (address, identity) = (it.info.client_address.clone(), it.info.identity.to_string());
-        [ledger.clone(), word(&it.role), address, word(&it.state()), or_dash(it.block()), identity]
+        let (state, block) = (word(&it.state()), or_dash(it.block()));
+        let lacks = or_dash(missing(it).map(|runs| runs.iter().map(|it| it.1 - it.0).sum::<u64>()));
+        [ledger.clone(), word(&it.role), address, state, block, lacks, identity]
     });
     let data = servers.iter().map(|(ledger, it)| {
         let ServerInfo { identity, client_address, metrics_address } = &it.info;
         json!({
             "ledger": ledger, "role": it.role, "identity": identity, "state": it.state(),
-            "block": it.block(), "client_address": client_address, "metrics_address": metrics_address,
+            "block": it.block(), "missing": missing(it).map(first_and_last),
+            "client_address": client_address, "metrics_address": metrics_address,
         })
     });
-    let headings = ["LEDGER", "ROLE", "ADDRESS", "STATE", "BLOCK", "IDENTITY"];
+    let headings = ["LEDGER", "ROLE", "ADDRESS", "STATE", "BLOCK", "MISSING", "IDENTITY"];
     output.show(&json!({ "servers": Vec::from_iter(data) }), table(headings, rows))
 }
