@@ -32,6 +32,10 @@ struct Pages {
     heads: BTreeMap<LedgerId, u64>,
     /// The block that each observer served last.
     served: BTreeMap<(LedgerId, usize), u64>,
+    /// The ledgers that have lost three disks, one after another, before the sound observer had their blocks.
+    lost_three_disks: BTreeSet<LedgerId>,
+    /// Whether that has cost a record. The audit cannot go on then.
+    has_met_known_issue: bool,
     /// Of each record, as it was first served.
     hashes: BTreeMap<(LedgerId, u64), Hash>,
     /// The newest block of each ledger that a receipt has named.
@@ -91,7 +95,24 @@ impl Logbook {
     }
 
     pub(crate) fn is_clean(&self) -> bool {
-        self.failure.get().is_none()
+        self.failure.get().is_none() && !self.pages.lock().has_met_known_issue
+    }
+
+    pub(crate) fn note_third_lost_disk(&self, ledger: LedgerId) {
+        self.pages.lock().lost_three_disks.insert(ledger);
+    }
+
+    pub(crate) fn has_lost_three_disks(&self, ledger: LedgerId) -> bool {
+        self.pages.lock().lost_three_disks.contains(&ledger)
+    }
+
+    /// The observer with the sound disk has skipped blocks, and cannot get their records.
+    pub(crate) fn note_lost_records(&self, ledger: LedgerId, missing: &[(u64, u64)]) {
+        if !self.has_lost_three_disks(ledger) {
+            return self.fail(format_args!("ledger{ledger} has lost the records of {missing:?}"));
+        }
+        self.count("known issue: three lost disks have cost records");
+        self.pages.lock().has_met_known_issue = true;
     }
 
     pub(crate) fn observe(&self, observation: Observation) {

@@ -3,7 +3,7 @@
 //! Each seed uses its own subset of the kinds, and its own favourite ledger, because faults that
 //! pile up in one place find more than faults spread evenly. The only restraint is the documented
 //! limit: at most two of a ledger's disks are old, empty or damaged at once, and one of its two
-//! observers keeps a sound disk. A replica's disk counts until that observer has the blocks that it lost.
+//! observers keeps a sound disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -212,13 +212,15 @@ impl Nemesis {
     fn strike_observers(&mut self, cluster: &mut Cluster, ledger: LedgerId, replicas: &[usize]) {
         let mut observers =
             nodes(cluster, |job| matches!(job, Job::Observer(of, _) if of == ledger));
-        let fragile = observers[self.fragile_observer()];
+        let fragile = observers[self.setup.fragile_observer()];
         observers.sort_by_cached_key(|_| self.random.u64());
         if self.kinds.contains(&Fault::OldDisk) && self.random.one_in(2) {
             let node = &mut cluster.nodes[fragile];
             node.backups.push(node.process.machine.disk_image());
         }
-        let (fault, until) = (*self.random.pick(&self.kinds), cluster.world.now() + self.length());
+        // Some last for the rest of the storm.
+        let length = if self.random.one_in(8) { self.setup.storm } else { self.length() };
+        let (fault, until) = (*self.random.pick(&self.kinds), cluster.world.now() + length);
         let spoils = matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit);
         let victims =
             if spoils { &[fragile] } else { &observers[..self.random.range(1..3) as usize] };
@@ -245,17 +247,12 @@ impl Nemesis {
         }
     }
 
-    /// The one of each ledger's two observers whose disk may be spoiled.
-    fn fragile_observer(&self) -> usize {
-        self.setup.seed as usize % 2
-    }
-
     /// Whether a replica's disk is spoiled, or was when its ledger made a block that the sound observer lacks.
-    fn counts_as_spoiled(&self, cluster: &Cluster, node: usize) -> bool {
+    fn may_lack_held_log(&self, cluster: &Cluster, node: usize) -> bool {
         let Node { job: Job::Replica((ledger, _)), disk_spoiled, .. } = cluster.nodes[node] else {
             return cluster.nodes[node].disk_spoiled;
         };
-        let served = cluster.logbook.last_served((ledger, 1 - self.fragile_observer()));
+        let served = cluster.logbook.last_served((ledger, 1 - self.setup.fragile_observer()));
         disk_spoiled || self.disks_healed_at.get(&node).is_some_and(|it| *it > served)
     }
 
@@ -390,10 +387,19 @@ impl Nemesis {
             Fault::ClockStep => self.step_clocks(cluster, victims, replicas),
             Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit | Fault::Replacement => {
                 for &victim in victims {
-                    let spoiled =
-                        |&&node: &&usize| node != victim && self.counts_as_spoiled(cluster, node);
+                    let others = || replicas.iter().copied().filter(|it| *it != victim);
+                    if others().filter(|it| cluster.nodes[*it].disk_spoiled).count()
+                        >= SPOILED_DISKS_MAX
+                    {
+                        continue;
+                    }
+                    if let Job::Replica((ledger, _)) = cluster.nodes[victim].job
+                        && others().filter(|it| self.may_lack_held_log(cluster, *it)).count()
+                            >= SPOILED_DISKS_MAX
+                    {
+                        cluster.logbook.note_third_lost_disk(ledger);
+                    }
                     match fault {
-                        _ if replicas.iter().filter(spoiled).count() >= SPOILED_DISKS_MAX => {}
                         Fault::Replacement => replace(cluster, victim),
                         _ => self.spoil_disk(&mut cluster.nodes[victim], fault, until),
                     }

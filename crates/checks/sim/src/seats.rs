@@ -76,7 +76,10 @@ impl Cluster {
         let (identity, listed) = fixtures::observer(ledger, index);
         let random = Random::from_seed(self.setup.seed ^ (self.nodes.len() as u64) << 40);
         let machine = self.new_machine(listed.client_address.trim_end_matches(":2"), &random);
-        let (deployment, options) = (self.setup.deployment.clone(), self.options());
+        let (deployment, mut options) = (self.setup.deployment.clone(), self.options());
+        if let Some(bytes) = self.setup.records_bytes_max(index) {
+            options.records_bytes_max = bytes;
+        }
         let config =
             observer::Config { deployment, ledger, identity, folder: FOLDER.into(), options };
         let program = match ledger {

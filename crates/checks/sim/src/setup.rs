@@ -54,6 +54,18 @@ impl Setup {
         self.first_version < Version::CURRENT
     }
 
+    /// The one of each ledger's two observers whose disk may be spoiled.
+    pub(crate) fn fragile_observer(&self) -> usize {
+        self.seed as usize % 2
+    }
+
+    /// In some seeds that observer soon turns its records into summaries. The audit reads the other's.
+    pub(crate) fn records_bytes_max(&self, observer: usize) -> Option<u64> {
+        let bounds = [None, None, Some(16 << 10), Some(128 << 10)];
+        let bound = *Random::from_seed(self.seed.rotate_left(12)).pick(&bounds);
+        bound.filter(|_| observer == self.fragile_observer())
+    }
+
     /// In some seeds, every link runs steadily behind throughout the storm. Most stay fresh even so.
     pub(crate) fn lags(&self) -> Option<Vec<Hindered>> {
         let random = Random::from_seed(self.seed.rotate_left(48));

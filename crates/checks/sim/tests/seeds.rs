@@ -9,7 +9,7 @@ const ONCE_FAILED: &[u64] = &[
     4954, 148, 249, 331, 157, 266, 20366, 20420, 30052, 30098, 31145, 31252, 31265, 31671, 31787,
     31822, 31945, 32222, 32301, 33203, 33387, 33228, 35086, 35109, 37874, 37954, 37980, 39359,
     45080, 46874, 50829, 51508, 56325, 59151, 400075, 4100100, 4100396, 4100759, 4100980, 4101086,
-    4200387, 4200540, 4200886, 4201952, 4202151,
+    4200387, 4200540, 4200886, 4201952, 4202151, 4300054,
 ];
 
 #[test]
@@ -27,12 +27,12 @@ fn the_first_seeds_and_every_seed_that_ever_failed_pass() {
     let kinds = |prefix| seen.clone().filter(|what| what.starts_with(prefix)).count();
     assert_eq!(
         (kinds("fault "), kinds("message "), kinds("operation ")),
-        (26, 17, 18),
+        (26, 17, 19),
         "{:#?}",
         summary.counts
     );
     assert_eq!(kinds("observer's fault "), 14);
-    assert!(summary.counts.contains_key("restores"));
+    assert!(summary.counts.contains_key("restores") && summary.counts.contains_key("summaries"));
     assert!(summary.counts.contains_key("orders listed"));
     assert!(summary.counts.contains_key("moves of collateral"));
     assert!(summary.counts.contains_key("redemptions"));
@@ -60,14 +60,6 @@ fn a_seed_repeats_byte_for_byte() {
     let (other, outcome) = (run(8), run(7));
     assert_eq!(outcome, elsewhere.join().unwrap());
     assert_ne!(outcome.trace, other.trace);
-}
-
-/// A known issue: an observer that restarts while it takes a restored ledger's state can lose records.
-#[test]
-#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
-#[should_panic = "to have every record"]
-fn an_observer_that_restarts_just_after_a_restore_has_every_record() {
-    assert_eq!(run(4300054).failure, None);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use client::Overflow;
 use fixtures::key;
 use futures::future::join_all;
 use host::Host;
-use wire::stream::{Request, Response};
+use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
 use super::Stage;
@@ -97,13 +97,29 @@ async fn has_every_record(
     last: u64,
 ) -> Option<()> {
     let connection = connect_to_observer(host, stage, observer).await?;
-    let mut records = connection.subscribe(0, &Request::Records { after: 0 }, Overflow::Wait);
-    let mut previous = 0;
+    let ledger = Request::Query { query: Query::Ledger, consistency: Consistency::Committed };
+    let Response::View { view: View::Ledger(view), .. } = connection.call(&ledger).await? else {
+        return None;
+    };
+    let request = match stage.setup.records_bytes_max(observer.1) {
+        None => Request::Records { after: 0 },
+        Some(_) => {
+            Request::Summaries { after: 0, restored: view.restores.last().map(|it| it.stamp) }
+        }
+    };
+    let (mut records, mut previous) = (connection.subscribe(0, &request, Overflow::Wait), 0);
     while previous < last {
         let (_, Response::Record(encoded)) = records.next().await? else { return None };
-        let Record { number, effects, .. } = decode(&encoded).ok()?;
-        (effects.previous == std::mem::replace(&mut previous, number)).then_some(())?;
-        stage.logbook.compare(observer.0, number, &encoded);
+        let Record { number, term, effects, .. } = decode(&encoded).ok()?;
+        // Empty blocks leave no summary, so one may name an earlier block than the last that was read.
+        let before = std::mem::replace(&mut previous, number);
+        if term == Record::SUMMARY_TERM {
+            stage.logbook.count("summaries");
+            (effects.previous <= before).then_some(())?;
+        } else {
+            (effects.previous == before).then_some(())?;
+            stage.logbook.compare(observer.0, number, &encoded);
+        }
     }
     Some(())
 }

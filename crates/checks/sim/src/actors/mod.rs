@@ -53,6 +53,7 @@ use crate::setup::Setup;
 /// What the actors share. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Stage {
+    setup: Setup,
     deployment: Arc<Deployment>,
     logbook: Logbook,
     /// Each market's true price, which the reporters follow and traders quote around.
@@ -76,6 +77,7 @@ impl Stage {
     pub(crate) fn new(setup: &Setup, logbook: &Logbook) -> Self {
         let marks = vec![Price::whole(100); setup.deployment.markets.len()];
         Self {
+            setup: setup.clone(),
             deployment: setup.deployment.clone(),
             logbook: logbook.clone(),
             marks: Arc::new(Mutex::new(marks)),

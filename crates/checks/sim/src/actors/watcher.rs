@@ -68,9 +68,31 @@ async fn follow(host: Host, stage: Stage, observer: (LedgerId, usize)) {
         if let Some(connection) = connect_to_observer(&host, &stage, observer).await {
             while read_records(&connection, &stage.logbook, observer, &mut after).await.is_some() {
                 sleep(RETRY_AFTER).await;
+                look_for_loss(&connection, &stage, observer).await;
             }
         }
         sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Notes any blocks that the observer with the sound disk has skipped, and cannot fetch.
+async fn look_for_loss(connection: &Connection, stage: &Stage, (ledger, index): (LedgerId, usize)) {
+    if index != stage.setup.fragile_observer()
+        && let Some(Response::Coverage(coverage)) = connection.call(&Request::Coverage).await
+        && let Some(&(after, _)) = coverage.missing().first().filter(|_| !coverage.is_failing)
+    {
+        let mut records = connection.subscribe(0, &Request::Records { after }, Overflow::Wait);
+        let is_gone = matches!(
+            records.next().await,
+            Some((_, Response::Refused(Refusal::RecordsGone { .. })))
+        );
+        // The other may have only summaries of them.
+        if is_gone
+            || stage.setup.records_bytes_max(1 - index).is_some()
+                && stage.logbook.has_lost_three_disks(ledger)
+        {
+            stage.logbook.note_lost_records(ledger, &coverage.missing());
+        }
     }
 }
 
