@@ -7,5 +7,5 @@ The observer's copy got stuck there, and each new copy began from the founding a
 
 **Fix.** A seed that leads to the same dead end twice is passed over once. Passing it over at the first dead end would skip blocks whenever a slow observer only lost its place.
 
-Seed 4100396 looked alike, and was the simulator's fault. A block's three holders lost their disks in turn while one observer was away, and the other had a flipped bit, so no machine had that block.
-A spoiled disk now counts towards the limit of two until the sound observer has the blocks that it lost. Sparing only the fifth disk did not do, since a replica that catches up from a snapshot never has the block.
+Seed 4100396 looked alike, and has another cause. A block's three holders lost their disks in turn while one observer was away, and the other had a flipped bit, so no machine had that block.
+The simulator avoided that case for a while. It now meets it, and ends such a run under a count of its own. Any other loss of a record fails the seed.

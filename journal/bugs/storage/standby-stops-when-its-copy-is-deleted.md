@@ -6,6 +6,6 @@
 
 **Cause:** Writing into the missing folder counts as fatal.
 
-**Fix:** None was tried.
+**Fix:** A missing file counts as damage, so it fetches a new copy.
 
-**Test:** None.
+**Test:** `an_observer_whose_copy_is_deleted_goes_on`.
