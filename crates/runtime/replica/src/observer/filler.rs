@@ -78,7 +78,9 @@ impl Filler {
                 }
             }
         }
-        let theirs = theirs.into_iter().collect::<Option<Vec<_>>>()?;
+        // One that cannot write may yet store what it lacks.
+        let theirs = theirs.into_iter().map(|it| it.filter(|it| !it.is_failing));
+        let theirs = theirs.collect::<Option<Vec<_>>>()?;
         self.archive.clone().expire(theirs.iter().map(|it| it.expired).max().unwrap_or(0)).await;
         self.archive.give_up(era, before?.beyond(&theirs));
         Some(())

@@ -139,7 +139,7 @@ impl Archive {
                 None => runs.push((run.after, run.last)),
             }
         }
-        Some(Coverage { expired, runs, last, is_failing: progress.is_failing })
+        Some(Coverage { expired, runs, last, is_failing: progress.is_failing || !is_open })
     }
 
     /// Notes the missing runs that no other observer had in this `era`, or could still execute.

@@ -171,6 +171,24 @@ async fn a_new_observer_shows_that_it_lacks_the_past_and_a_history_waits_for_it(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_history_waits_for_blocks_that_an_observer_has_executed_and_cannot_write_yet() {
+    let mut group = Group::start(&World::new(2), HOME, crate::frequent_snapshots()).await;
+    let volume = group.world.machine("volume");
+    restart_with_records_on(&mut group.observers[1], &volume);
+    group.observer(1).await;
+    run_often(&group).await;
+    pass(3_000).await;
+    volume.fail_disk_after(0, DiskFault::Full);
+    let block = group.run(&alice(), breach()).await.block;
+    run_often(&group).await;
+    wipe(&mut group.observers[0]);
+    group.observer(0).await;
+    assert!(timeout(Duration::from_secs(30), breaches(&group, block - 1)).await.is_err());
+    volume.mend_disk();
+    assert_eq!(breaches(&group, block - 1).await.unwrap(), [block]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn blocks_that_no_observer_has_are_said_to_be_gone_and_stay_counted() {
     let mut group = busy_ledger(1 << 20).await;
     pass(3_000).await;
