@@ -1,6 +1,6 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_history::*;
+use tidewater_history::{Coverage, *};
 use wire::*;
 
 use crate::fixture::*;

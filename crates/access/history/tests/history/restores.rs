@@ -1,4 +1,4 @@
-use tidewater_history::*;
+use tidewater_history::{Coverage, *};
 use wire::*;
 
 use crate::fixture::*;
