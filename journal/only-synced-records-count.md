@@ -54,3 +54,15 @@ None of this was measured at full size.
 - **Five old disks.** An observer finds the lost blocks if it executes or loads a block of the same number. If it is away until the ledger has passed them, nothing shows it where the two parted. A hash that chains the blocks would, and needs a new version of the rules.
 - **Three old disks.** Observers' reports could keep such a ledger from electing a leader. But a ledger must start with no observer, and a receipt leaves before any has its block, so [the limit](unnoticed-rollbacks.md) would only narrow. It was not built.
 - **Two restores that no observer follows.** The blocks between them are in no backup's log, so nothing can make their records.
+
+## What a test of the fix found
+
+An independent test on real processes found these.
+
+| It showed | Cause | Fix and test |
+| --- | --- | --- |
+| After a first gap, `held/` stayed full for good beside an observer that had never reported | Nothing showed that it could not use the entries after the gap | A silent observer is taken to stand where the held log begins. `an_observer_that_has_never_reported_does_not_keep_it_full_after_a_gap` |
+| `servers remove` took away the only holder, when the observer that stayed was cut off | Its missing blocks ended at its own last | Those that stay must reach the ledger's block. `an_observer_is_spare_only_if_those_that_stay_have_all_that_it_may_have` |
+| Blocks had no records although both observers were back, and `held/` had room again | No snapshot was kept after the gap | The next snapshot becomes the base, if it fits then. The commands that were lost after the return fell from 587 to 243, which came before any room was freed. It has no test of its own |
+| A second restore left a lasting gap of a few empty blocks | Empty blocks leave no summary, so nothing marked the end of the shared ones | An empty summary is added there. It has no test of its own |
+| Five disks that are lost in turn after a restore cost the records since | The base is not copied between replicas | Open |

@@ -52,9 +52,15 @@ pub fn remove(deployment: &mut Deployment, ledger: LedgerId, identity: Key) -> R
 }
 
 /// Refuses to take an observer away if it has blocks, or may have some, that those which `stay` lack.
-/// Of one that does not answer, the coverage is `None`.
-pub fn require_spare(leaving: Option<&Coverage>, stay: &[Option<Coverage>]) -> Result<()> {
-    let lacking = Coverage::missing_from_all(stay.iter().flatten());
+/// Of one that does not answer, the coverage is `None`. The ledger had `reached` a block before they were asked.
+pub fn require_spare(
+    leaving: Option<&Coverage>,
+    stay: &[Option<Coverage>],
+    reached: u64,
+) -> Result<()> {
+    // The replicas may no longer hold the log for one that is behind.
+    let in_full = |it: &Coverage| Coverage { last: it.last.max(reached), ..it.clone() };
+    let lacking = Coverage::missing_from_all(&Vec::from_iter(stay.iter().flatten().map(in_full)));
     let may_supply = |run: &(u64, u64)| {
         leaving.is_none_or(|it| it.last < run.1 || it.within(*run).next().is_some())
     };
@@ -83,12 +89,13 @@ fn an_observer_is_spare_only_if_those_that_stay_have_all_that_it_may_have() {
     let (whole, new, pruned) =
         (with(0, &[(0, 90)], 90), with(0, &[(50, 80)], 80), with(50, &[(50, 80)], 80));
     let is_spare = |leaving: &Option<Coverage>, stay: [&Option<Coverage>; 2]| {
-        require_spare(leaving.as_ref(), &stay.map(Clone::clone)).is_ok()
+        require_spare(leaving.as_ref(), &stay.map(Clone::clone), 80).is_ok()
     };
     for leaving in [&whole, &None, &with(0, &[], 20)] {
         assert!(!is_spare(leaving, [&new, &None]) && !is_spare(leaving, [&None, &None]));
         assert!(is_spare(leaving, [&new, &whole]) && is_spare(leaving, [&pruned, &None]));
     }
+    assert!(!is_spare(&whole, [&with(0, &[(0, 40)], 40), &new]));
     assert!(is_spare(&new, [&new, &new]));
     assert!(is_spare(&whole, [&new, &with(0, &[(0, 50), (70, 80)], 80)]));
 }

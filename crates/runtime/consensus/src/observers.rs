@@ -66,6 +66,16 @@ impl Observers {
         self.reports = saved.reports;
     }
 
+    /// Takes those that have made no report to need the entries after `index`, where the held log begins.
+    /// Otherwise nothing would ever show that they cannot use a later part of it.
+    pub fn place_silent(&mut self, index: u64) {
+        for key in &self.listed {
+            self.reports
+                .entry(*key)
+                .or_insert(Report { synced: Position { term: 0, index }, runs: vec![] });
+        }
+    }
+
     /// Whether an observer has lost something that it had reported in `earlier`.
     pub fn has_less_than(&self, earlier: &Self) -> bool {
         let mut earlier = earlier.reports.iter();

@@ -100,6 +100,11 @@ impl Files {
         Ok(more_bytes.map_or((bytes + room / 10).min(room / 2), |more| bytes + more))
     }
 
+    /// The index before its first entry, if it has any.
+    pub fn start(&self) -> Option<u64> {
+        self.runs.keys().next().copied()
+    }
+
     /// The index of the last entry that it has, or 0.
     pub fn end(&self) -> u64 {
         self.runs.last_key_value().map_or(0, |(_, run)| run.last.index)

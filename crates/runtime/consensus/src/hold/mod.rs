@@ -144,6 +144,10 @@ impl Hold {
                 (uncopied, self.state.lock().copied) = (None, through);
                 self.count_loss(copied);
             } else {
+                // Entries may have been let go, and an observer can get past them only from a snapshot.
+                if copied.is_ok() && self.state.lock().is_failing {
+                    drop(self.with_files(Files::start_again).await);
+                }
                 uncopied = copied.is_err().then_some(through);
                 retry.set(sleep(RETRY_GAP));
                 self.note(copied);
@@ -278,7 +282,9 @@ impl Hold {
     /// Copies the entries that are needed up to `through`, which has committed.
     async fn copy(&self, store: &Store, through: u64) -> io::Result<()> {
         loop {
-            let end = self.with_files(|files| Ok(files.end())).await?;
+            let (start, end, saved) = self
+                .with_files(|files| Ok((files.start(), files.end(), files.saved.clone())))
+                .await?;
             let from = end.max(self.last_unneeded(store));
             {
                 let mut state = self.state.lock();
@@ -286,6 +292,11 @@ impl Hold {
             }
             let after = store.id_at(from).or(store.purged().filter(|it| it.index == from));
             let Some(after) = after.filter(|_| from < through) else { return Ok(()) };
+            self.observers.send_if_modified(|observers| {
+                saved.into_iter().for_each(|it| observers.recall(it));
+                observers.place_silent(start.unwrap_or(from));
+                false
+            });
             let entries = store.read(from + 1..through + 1, RUN_BYTES_MAX).await?;
             if entries.first().is_none_or(|it| it.id.index != from + 1) {
                 return Err(io::Error::other("the log has been purged meanwhile"));

@@ -257,6 +257,28 @@ async fn a_base_is_taken_although_its_signers_have_lost_their_seats() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_observer_that_has_never_reported_does_not_keep_it_full_after_a_gap() {
+    let (group, mut blocks) = cramped_group(13).await;
+    fill(&group, &mut blocks, 160).await;
+    assert!(group.consensus(0).held().failures > 0);
+
+    // The other executes all that is held, and then takes the newest snapshot.
+    let names = held_files(&group, 0).into_keys().map(|it| it.display().to_string());
+    let ends = names
+        .filter_map(|it| it.strip_prefix("data/held/entries-")?.split('-').nth(2)?.parse().ok());
+    let (end, seed): (u64, _) = (ends.max().unwrap(), executed(&group, 0).index);
+    let mut away = executed(&group, 0);
+    for _ in 0..16 {
+        fill(&group, &mut blocks, 10).await;
+        away = executed(&group, 0);
+        let report = Report { synced: away, runs: vec![(0, end), (seed, away.index)] };
+        group.consensus(0).hear_observer(OBSERVERS[1], report);
+    }
+    fill(&group, &mut blocks, 35).await;
+    assert_eq!(shipped(&group, 0, away).await.1, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_list_with_no_observer_frees_nothing() {
     let (mut group, mut blocks) = observed_group(10, short_log()).await;
     let from = executed(&group, 0);

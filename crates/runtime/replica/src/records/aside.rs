@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use host::Folder;
-use wire::{Coverage, decode};
+use wire::{Block, Coverage, Effects, Record, decode};
 
 use super::scribe::{NOTE, read_note};
 use super::shelf::{Bookmark, Contents, Segment, segments_in};
@@ -86,9 +86,19 @@ impl Archive {
     fn copy(&self, source: &Contents, gap: Gap, shared: u64) -> io::Result<()> {
         let (mut after, mut bookmark) = (gap.blocks.after, Bookmark::new(gap.blocks.after));
         let batches = std::iter::from_fn(|| source.read(&mut bookmark, READ_BYTES).ok());
-        let records = batches.flatten().map_while(|it| decode::<wire::Record>(&it).ok());
+        let records = batches.flatten().map_while(|it| decode::<Record>(&it).ok());
         let mut filling = self.filling(gap);
-        for record in records.take_while(|it| it.number <= shared) {
+        let mut last_kept = None;
+        for mut record in records {
+            if record.number > shared {
+                // Empty blocks leave no summary, so one must say how far the shared ones reach.
+                let is_summary = record.term == Record::SUMMARY_TERM;
+                let Some((stamp, height)) = last_kept.filter(|_| is_summary) else { break };
+                record.block =
+                    Block { version: record.block.version, stamp, height, ..Block::default() };
+                (record.number, record.effects) = (gap.blocks.last, Effects::default());
+            }
+            last_kept = Some((record.block.stamp, record.block.height));
             let number = record.number;
             filling.add(after, record);
             if filling.is_full() {

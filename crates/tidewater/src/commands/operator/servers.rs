@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use cluster::servers_file;
 use doctor::{Server, ServerFacts, ServerRole};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use operations::{files, servers};
 use serde_json::json;
-use wire::{Deployment, Key, LedgerId, LedgerServers, OBSERVERS_MIN, ServerInfo};
+use tokio::time::{Instant, sleep};
+use wire::{Deployment, Key, LedgerId, LedgerServers, OBSERVERS_MIN, Restore, ServerInfo};
 
 use super::OwnLedger;
 use crate::failure::Outcome;
@@ -17,6 +18,8 @@ use crate::target::{DeploymentFile, ledger_named};
 
 /// How long a server has to answer.
 const LOOK: Duration = Duration::from_secs(2);
+/// How long the observers that stay have to reach the block at which one is to be removed.
+const CATCHING_UP_MAX: Duration = Duration::from_secs(10);
 
 /// List, add or remove observers and feed servers
 #[derive(clap::Args)]
@@ -100,9 +103,27 @@ async fn require_spare(own: &OwnLedger, identity: Key) -> Outcome {
     let Some(place) = listed.iter().position(|it| it.identity == identity) else { return Ok(()) };
     let client = own.deployment.connect()?;
     let ledger = client.ledger(id)?;
-    let ask = async |it| Server::ask(ledger, ServerRole::Observer, it, LOOK).await.coverage;
-    let mut coverages = join_all(listed.into_iter().map(ask)).await;
-    Ok(servers::require_spare(coverages.remove(place).as_ref(), &coverages)?)
+    let ask = |it: &ServerInfo| Server::ask(ledger, ServerRole::Observer, it.clone(), LOOK);
+    let (mut observers, replicas) =
+        join(join_all(listed.iter().map(ask)), ledger.statuses(LOOK)).await;
+    let statuses = observers.iter().flat_map(|it| &it.status).chain(replicas.iter().flatten());
+    let (term, reached) =
+        statuses.map(|it| (it.executed.term, it.executed.number)).max().unwrap_or_default();
+    let deadline = Instant::now() + CATCHING_UP_MAX;
+    let is_behind = |it: &Server| it.coverage.as_ref().is_some_and(|it| it.last < reached);
+    while Instant::now() < deadline
+        && observers.iter().any(|it| it.info.identity != identity && is_behind(it))
+    {
+        sleep(LOOK / 10).await;
+        observers = join_all(listed.iter().map(ask)).await;
+    }
+    // The blocks of one that has missed a restore may be other blocks.
+    let is_current = |it: &Server| {
+        it.status.as_ref().is_ok_and(|it| !Restore::is_between(it.executed.term, term))
+    };
+    let mut coverages =
+        Vec::from_iter(observers.iter().map(|it| it.coverage.clone().filter(|_| is_current(it))));
+    Ok(servers::require_spare(coverages.remove(place).as_ref(), &coverages, reached)?)
 }
 
 fn read_cards(paths: &[PathBuf]) -> operations::Result<Vec<ServerInfo>> {
