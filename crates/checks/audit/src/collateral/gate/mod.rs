@@ -286,8 +286,10 @@ impl Collateral {
             return;
         };
         let slots = said.slots.iter().filter_map(|it| Some((it.slot, it.purpose.redemption()?)));
+        // A replica leaves out the last slots, from the first payment that no observer has yet.
+        let shown = gate.slots.range(..gate.progress.next_slot + said.slots.len() as u64);
         let agrees = (&said.terms, &said.progress) == (&gate.terms, &gate.progress)
-            && slots.eq(gate.slots.iter().map(|(slot, id)| (*slot, &gate.unpaid[id].0)));
+            && slots.eq(shown.map(|(slot, id)| (*slot, &gate.unpaid[id].0)));
         require!(out, agrees, WrongView, "the gate's terms, cursor or slots are not {said:?}");
         for &books @ GateBooks { asset, payable, .. } in &said.books {
             let totals = gate.totals.get(&asset).copied().unwrap_or_default();
