@@ -14,6 +14,8 @@ pub struct Closed {
     last_block: u64,
     /// The latest deadline that a lost block could have taken.
     old_deadlines: Stamp,
+    /// The term of its first block.
+    term: Option<u64>,
     is_closed: bool,
     unrepaired: BTreeSet<LedgerId>,
 }
@@ -28,6 +30,7 @@ impl Closed {
                 .restores
                 .last()
                 .map_or(Stamp(0), |it| it.stamp.after(DEADLINE_MAX)),
+            term: None,
             is_closed: false,
             unrepaired: unrepaired.map(|it| it.peer).collect(),
         }
@@ -40,19 +43,27 @@ impl Closed {
         self.last_block = record.number;
         let (now, events) = (record.block.stamp, &record.effects.events);
         if let Some(Event::Restored { .. }) = events.first() {
-            self.old_deadlines = now.after(DEADLINE_MAX);
+            (self.old_deadlines, self.term) = (now.after(DEADLINE_MAX), Some(record.term));
         }
         // That also closes a ledger which activates version 6 just after a restore.
         self.is_closed |= record.block.version >= Version::V6 && now <= self.old_deadlines;
 
         for (signed, done) in accepted.iter().filter(|_| record.block.version >= Version::V6) {
             let Command { signer, request, action, .. } = &signed.command;
-            let is_old =
-                request.named_term().is_some_and(|it| Restore::is_between(it, record.term));
-            let may_run = !is_old || self.old_deadlines == Stamp(0) || may_run(action, done, false);
             let restored = self.old_deadlines.0.checked_sub(DEADLINE_MAX.0).map(Stamp);
-            let was_saved_before =
-                restored.is_some() && signed.command.is_saved() && request.misses_restore(restored);
+            let (is_old, is_misnamed) = match record.block.version >= Version::V7 {
+                true => {
+                    let terms = self.term.unwrap_or(0)..=record.term;
+                    let misses = request.misses_timeline(restored, &terms);
+                    (misses, misses)
+                }
+                false => (
+                    request.named_term().is_some_and(|it| Restore::is_between(it, record.term)),
+                    request.misses_restore(restored),
+                ),
+            };
+            let may_run = !is_old || restored.is_none() || may_run(action, done, false);
+            let was_saved_before = restored.is_some() && signed.command.is_saved() && is_misnamed;
             require!(
                 out,
                 may_run && !was_saved_before,

@@ -75,6 +75,8 @@ pub struct Ledger<R> {
     slots: Slots,
     /// The stamp of the last block of that version that raised the height.
     pub(crate) raised_at: Stamp,
+    /// The first term of its [`Timeline`](wire::Timeline). It is stored from version 7 on.
+    pub(crate) first_term: u64,
 }
 
 impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
@@ -102,6 +104,7 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
             sessions,
             slots,
             raised_at,
+            first_term,
         } = self;
         (version, gate, protocol, replicas, last, clock_offset, effort).serialize(writer)?;
         (links, added, restores, receipts, rules).serialize(writer)?;
@@ -117,6 +120,9 @@ impl<R: BorshSerialize> BorshSerialize for Ledger<R> {
         if *version >= Version::V6 {
             (closed, sessions, slots, raised_at).serialize(writer)?;
             links.iter().try_for_each(|link| link.accepted().serialize(writer))?;
+        }
+        if *version >= Version::V7 {
+            first_term.serialize(writer)?;
         }
         Ok(())
     }
@@ -148,6 +154,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
         for link in links.iter_mut().filter(|_| version >= Version::V6) {
             link.set_accepted(BorshDeserialize::deserialize_reader(reader)?);
         }
+        let first_term = if version >= Version::V7 { u64::deserialize_reader(reader)? } else { 0 };
         let backlog = Backlog::default();
         Ok(Self {
             version,
@@ -172,6 +179,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Ledger<R> {
             sessions,
             slots,
             raised_at,
+            first_term,
         })
     }
 }
@@ -229,6 +237,7 @@ impl<R: Rules> Ledger<R> {
             sessions: Sessions::default(),
             slots: Slots::default(),
             raised_at: Stamp(0),
+            first_term: 0,
         })
     }
 
@@ -310,6 +319,7 @@ impl<R: Rules> Ledger<R> {
             sessions: Sessions::default(),
             slots: Slots::default(),
             raised_at: Stamp(0),
+            first_term: 0,
         })
     }
 
@@ -424,6 +434,7 @@ impl<R: Rules> Ledger<R> {
         if restored && self.version > Version::V1 {
             self.restore(&mut context, effects.previous);
         }
+        self.begin_timeline(restored, upgraded_from);
         if let Some(from) = upgraded_from {
             self.unite_keys(from);
             self.close_at_activation(from);
@@ -534,7 +545,9 @@ impl<R: Rules> Ledger<R> {
                         Err(self.allow_for_lost_blocks(why, (command.request, command.deadline)));
                     Receipt { block, stamp, outcome }
                 };
-                let receipt = self.receipts.recall(command, stamp);
+                let lost =
+                    self.misses_timeline(command.request).then_some(Refusal::OutcomeForgotten);
+                let receipt = self.receipts.recall(command, stamp).or(lost.map(Err));
                 Ok(View::Outcome(receipt.map(|it| it.unwrap_or_else(too_late).into())))
             }
             Query::Revoked { .. } if self.gate.ledger != LedgerId::VENUE => {
@@ -609,7 +622,7 @@ impl<R: Rules> Ledger<R> {
                     || self.has_sessions() && self.revoked.has_digest_of(order)
             }
         };
-        is_barred && self.receipts.has_not_run(order)
+        is_barred && self.receipts.has_not_run(order) && !self.misses_timeline(order.request)
     }
 
     /// `context`, with the last block and the state of the links.
@@ -736,7 +749,7 @@ impl<R: Rules> Ledger<R> {
                 Found::Seen(seen) => return Ok(Verdict::Resent(seen)),
                 Found::Unseen(request) => request,
             };
-        self.require_no_restore_since(command.command())?;
+        self.require_own_timeline(command.command())?;
         // Not remembered, or anyone could spend a request by stripping off a cosignature.
         self.gate.check_quorum(command.signed())?;
         if self.version > Version::V1 {
@@ -788,7 +801,7 @@ impl<R: Rules> Ledger<R> {
 
     /// Neither refusal is remembered. One that finds no slot can still run later, at worst in its last minute.
     fn admit_saved(&mut self, command: &Command, context: &Context) -> Result<(), Refusal> {
-        if self.was_saved_before_restore(command.request) {
+        if self.misses_timeline(command.request) {
             return Err(Refusal::OutcomeForgotten);
         }
         // In a version's first block, some replicas have converted the rules' state and others have not.

@@ -33,6 +33,7 @@ mod shards;
 pub mod stored;
 mod tickers;
 mod time;
+mod timeline;
 mod totals;
 mod versions;
 

@@ -3,7 +3,7 @@
 use link::Link;
 use wire::{
     Change, Command, Event, FreezeCause, LedgerId, Message, Payload, Refusal, Repair, RequestId,
-    Restore, SAVED_SINCE, Setting, Stamp, Version,
+    Restore, Setting, Stamp, Version,
 };
 
 use crate::ledger::Ledger;
@@ -47,16 +47,11 @@ impl<R: Rules> Ledger<R> {
     ) -> Refusal {
         let may_have_run = self.version.has(Change::RestoreForgetsOutcomes)
             && self.restores.last().is_some_and(|it| deadline < it.stamp)
-            || self.was_saved_before_restore(request);
+            || self.misses_timeline(request);
         match refusal {
             Refusal::DeadlinePassed if may_have_run => Refusal::OutcomeForgotten,
             refusal => refusal,
         }
-    }
-
-    pub(crate) fn was_saved_before_restore(&self, request: RequestId) -> bool {
-        self.version >= SAVED_SINCE
-            && request.misses_restore(self.restores.last().map(|it| it.stamp))
     }
 
     pub(crate) fn suspend(&mut self, context: &mut Context, peer: LedgerId) -> Result<(), Refusal> {

@@ -41,6 +41,8 @@ changes! {
 
     // The ledger's frame.
     V7 {
+        /// A request id can name any term since the last restore, and after another its outcome is unknown.
+        IdsNameTimelines,
     }
 
     V6 {

@@ -60,6 +60,7 @@ pub mod stream;
 mod sub_account;
 mod text;
 mod time;
+mod timeline;
 pub mod v1;
 #[cfg(test)]
 mod vectors;
@@ -118,6 +119,7 @@ pub use status::*;
 pub use sub_account::*;
 pub use text::ParseError;
 pub use time::*;
+pub use timeline::*;
 pub use version::*;
 pub use view::*;
 

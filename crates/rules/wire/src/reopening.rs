@@ -63,27 +63,6 @@ impl Action {
     }
 }
 
-/// Precedes a term in a request id. A random id has it once in four billion.
-const NAMES_TERM: [u8; 4] = *b"term";
-
-impl RequestId {
-    /// The same id, ending with a `term` of the ledger. Its command does not run after a later restore.
-    ///
-    /// A restored ledger outwaits the deadlines that lost blocks could take by a right clock. A client that
-    /// sees a ledger's clock ahead of its own has a later deadline, and so names a term.
-    pub fn naming_term(mut self, term: u64) -> Self {
-        let term = u32::try_from(term).unwrap_or(u32::MAX).to_be_bytes();
-        self.0[8..].copy_from_slice([NAMES_TERM, term].as_flattened());
-        self
-    }
-
-    pub fn named_term(&self) -> Option<u64> {
-        let (start, term) = self.0.split_last_chunk().expect("an id is longer");
-        let term = u32::from_be_bytes(*term);
-        (start.ends_with(&NAMES_TERM) && term < u32::MAX).then_some(term.into())
-    }
-}
-
 impl Instruction {
     /// Whether it only cancels orders, now or by a switch. A closed venue refuses a trade's others.
     pub fn cancels(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Saved commands, which are drawn up in one place and signed in another, up to a day later.
 //!
-//! A restored ledger outwaits ordinary deadlines, but cannot stay closed for a day. So a saved command's
-//! request id names its ledger's last restore, and it never runs after another.
+//! A restored ledger outwaits ordinary deadlines, but cannot stay closed for a day. So only a command whose
+//! request id [names its ledger's timeline](crate::Timeline) can be saved.
 
 use crate::*;
 
@@ -9,32 +9,6 @@ use crate::*;
 pub const SAVED_DEADLINE_MAX: Span = Span::hours(24);
 /// The first version that runs saved commands.
 pub const SAVED_SINCE: Version = Version::V6;
-
-/// Follows six random bytes in a saved command's request id. The last four name the restore.
-const MARK: [u8; 6] = *b"saved:";
-
-/// Zero if there was none, and otherwise the low 32 bits of its stamp, made odd.
-fn name_of(last_restore: Option<Stamp>) -> [u8; 4] {
-    last_restore.map_or(0, |stamp| stamp.0 as u32 | 1).to_be_bytes()
-}
-
-impl RequestId {
-    /// The same id, for a saved command on a ledger whose last restore has this stamp.
-    pub fn saved_after(mut self, last_restore: Option<Stamp>) -> Self {
-        self.0[6..12].copy_from_slice(&MARK);
-        self.0[12..].copy_from_slice(&name_of(last_restore));
-        self
-    }
-
-    fn is_saved(&self) -> bool {
-        self.0[6..12] == MARK
-    }
-
-    /// Whether it is a saved command's, and names some other restore than the one with this stamp.
-    pub fn misses_restore(&self, last_restore: Option<Stamp>) -> bool {
-        self.is_saved() && self.0[12..] != name_of(last_restore)
-    }
-}
 
 impl Action {
     /// Trades and prices are worth nothing a day later, and operators have proposals.

@@ -13,6 +13,7 @@ mod restores;
 mod results;
 mod shortfalls;
 mod statements;
+mod timelines;
 mod top_ups;
 mod upgrades;
 mod values;

@@ -35,7 +35,6 @@ fn assert_stays_refused(transfer: Action) {
     world.at_home(ANN, transfer).unwrap();
 }
 
-/// A client that sees such a clock names the ledger's term.
 #[test]
 fn a_transfer_that_lost_blocks_refused_never_runs_although_their_clock_was_ahead() {
     let (mut world, mut lost) = (World::new(), World::new());
