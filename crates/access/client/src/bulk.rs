@@ -12,8 +12,13 @@ use crate::{Error, Released, Result, Trader};
 const IN_FLIGHT_MAX: usize = 512;
 
 impl Trader {
+    /// An outside signer may be one token, or one person at a terminal.
+    fn in_flight_max(&self) -> usize {
+        if self.signs_outside() { 1 } else { IN_FLIGHT_MAX }
+    }
+
     pub async fn extend_each(&self, liens: &[LienId], life: Span) -> Vec<(LienId, Result<Lien>)> {
-        each(liens, |lien| self.extend(lien, life)).await
+        each(liens, self.in_flight_max(), |lien| self.extend(lien, life)).await
     }
 
     /// Releases what margin can spare of each lien, in order, and seizes at most `seize_max` in all.
@@ -23,7 +28,10 @@ impl Trader {
         seize_max: Option<Usd>,
     ) -> Vec<(LienId, Result<Released>)> {
         let Some(limit) = seize_max else {
-            return each(liens, |lien| self.release_with_limit(lien, None, None)).await;
+            return each(liens, self.in_flight_max(), |lien| {
+                self.release_with_limit(lien, None, None)
+            })
+            .await;
         };
         // One at a time until the debt is paid. The others then share what is left of the limit.
         let (mut results, mut left, mut owes) = (vec![], limit, true);
@@ -41,7 +49,10 @@ impl Trader {
             liens = rest;
         }
         let share = Some(Usd(left.0 / liens.len().max(1) as i128));
-        results.extend(each(liens, |lien| self.release_with_limit(lien, None, share)).await);
+        results.extend(
+            each(liens, self.in_flight_max(), |lien| self.release_with_limit(lien, None, share))
+                .await,
+        );
         results
     }
 }
@@ -49,6 +60,7 @@ impl Trader {
 /// Once a ledger has been silent, its other liens fail the same way without waiting for it again.
 async fn each<T, F: Future<Output = Result<T>>>(
     liens: &[LienId],
+    in_flight_max: usize,
     send: impl Fn(LienId) -> F,
 ) -> Vec<(LienId, Result<T>)> {
     let silent = Mutex::new(BTreeMap::new());
@@ -62,5 +74,5 @@ async fn each<T, F: Future<Output = Result<T>>>(
         }
         (lien, result)
     };
-    stream::iter(liens.iter().copied()).map(one).buffered(IN_FLIGHT_MAX).collect().await
+    stream::iter(liens.iter().copied()).map(one).buffered(in_flight_max).collect().await
 }

@@ -8,6 +8,8 @@ use wire::{Span, Stamp};
 
 /// How long a reading is trusted. Clocks that differ by 0.1% part by 0.3 s in this time.
 const READING_KEPT: Span = Span::seconds(300);
+/// A reading that took longer to arrive may be that old, which is a third of an order's life.
+pub(crate) const READING_TIME_MAX: Span = Span::seconds(1);
 
 /// When a user called. Unlike an `Instant`, it ages while the machine sleeps.
 #[derive(Clone, Copy)]
@@ -26,8 +28,6 @@ impl Called {
 pub(crate) struct LedgerClock {
     own: Arc<dyn host::Clock>,
     reading: Mutex<Option<Reading>>,
-    /// The last that a replica gave with a reading.
-    term: Mutex<Option<u64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,7 +40,7 @@ struct Reading {
 
 impl LedgerClock {
     pub fn new(own: Arc<dyn host::Clock>) -> Self {
-        Self { own, reading: Mutex::default(), term: Mutex::default() }
+        Self { own, reading: Mutex::default() }
     }
 
     /// `None` before the first reading.
@@ -51,14 +51,6 @@ impl LedgerClock {
     pub fn set(&self, stamp: Stamp) {
         let taken_at = self.own.boot_micros();
         *self.reading.lock() = Some(Reading { stamp, taken_at, is_doubted: false });
-    }
-
-    pub fn term(&self) -> Option<u64> {
-        *self.term.lock()
-    }
-
-    pub fn set_term(&self, term: u64) {
-        *self.term.lock() = Some(term);
     }
 
     /// The ledger has refused a deadline, so its clock may have jumped.

@@ -6,9 +6,12 @@
 //!
 //! A command whose call has ended may still be on its way, in a gateway or in the network. So it keeps
 //! its place until its deadline, and a new connection carries it ahead of later ones.
+//!
+//! A lost connection may have taken with it the word that an order was shed, and that a later cancel ran.
+//! So a stranger's order is not sent again once such a cancel has left, unless the venue would bar it.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, hash_map};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,15 +19,44 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use wire::stream::Response;
-use wire::{Command, CommandKind, Key, Stamp};
+use wire::{Command, CommandKind, Key, RequestId, Session, Stamp};
 
 use crate::Connection;
 
 /// How long an order may wait for a narrow path, or for a server that reads slowly.
 const WAIT_MAX: Duration = Duration::from_micros(admission::shedding::WAIT_MAX);
 
-#[derive(Default)]
-pub(crate) struct Outbox(Mutex<Queue>);
+#[derive(Clone, Default)]
+pub(crate) struct Outbox(Arc<Mutex<Queue>>);
+
+/// A command that is ready to be queued.
+pub(crate) struct Entry {
+    request: Bytes,
+    signer: Key,
+    kind: CommandKind,
+    id: RequestId,
+    has_orders: bool,
+    takes_back: bool,
+    is_strangers: bool,
+    stays_until: Option<Stamp>,
+}
+
+impl Entry {
+    /// `request` submits `command`. One that `stays` is kept until its deadline if its call ends while a
+    /// copy may be on its way.
+    pub fn new(command: &Command, request: Bytes, stays: bool, is_strangers: bool) -> Self {
+        Self {
+            request,
+            signer: command.signer,
+            kind: CommandKind::of(&command.action),
+            id: command.request,
+            takes_back: command.action.takes_orders_back(),
+            is_strangers,
+            has_orders: command.action.has_orders(),
+            stays_until: stays.then_some(command.deadline),
+        }
+    }
+}
 
 #[derive(Default)]
 struct Queue {
@@ -44,6 +76,11 @@ struct Queue {
 
 struct Queued {
     request: Bytes,
+    signer: Key,
+    id: RequestId,
+    /// Whether it cancels or amends.
+    takes_back: bool,
+    is_strangers_order: bool,
     /// If the connection may shed it.
     wait_max: Option<Duration>,
     /// The answer to the latest copy, until its own call takes it.
@@ -52,6 +89,8 @@ struct Queued {
     copies: u32,
     /// Whether the ledger shed it. Only its own call may then send it again.
     is_shed: bool,
+    /// Whether another copy could run behind a cancel, so that none is sent.
+    is_overtaken: bool,
 }
 
 #[derive(Default)]
@@ -61,11 +100,36 @@ struct Signer {
     last_cancel: u64,
     /// The counts in the request ids of its closes.
     closes: Vec<u64>,
+    /// The number and id of its last cancel or amendment that has left.
+    taken_back: Option<(u64, RequestId)>,
+    /// The number of the last before that one which may not bar the same orders.
+    taken_back_apart: u64,
+}
+
+impl Signer {
+    fn note_taking_back(&mut self, key: &Key, number: u64, id: RequestId) {
+        match self.taken_back {
+            Some((last, _)) if last >= number => return,
+            Some((last, last_id)) if !bars(key, id, last_id) => self.taken_back_apart = last,
+            _ => {}
+        }
+        self.taken_back = Some((number, id));
+    }
+
+    /// Whether a cancel has left after this order, and would not bar it.
+    fn has_overtaken(&self, key: &Key, number: u64, id: RequestId) -> bool {
+        self.taken_back_apart > number
+            || self.taken_back.is_some_and(|(last, cancel)| last > number && !bars(key, cancel, id))
+    }
+}
+
+fn bars(key: &Key, cancel: RequestId, order: RequestId) -> bool {
+    Session::of(key, cancel).0 == Session::of(key, order).0 && cancel.count() > order.count()
 }
 
 /// One command's place in the queue, until this is dropped.
-pub(crate) struct Place<'a> {
-    outbox: &'a Outbox,
+pub(crate) struct Place {
+    outbox: Outbox,
     number: u64,
     signer: Key,
     kind: CommandKind,
@@ -90,17 +154,35 @@ impl Outbox {
         }
     }
 
-    /// Queues `request`, which submits `command`.
-    pub fn join(&self, command: &Command, request: Bytes) -> Place<'_> {
+    pub fn join(&self, entry: Entry) -> Place {
+        let Entry {
+            request,
+            signer: key,
+            kind,
+            id,
+            has_orders,
+            takes_back,
+            is_strangers,
+            stays_until,
+        } = entry;
+        let count = id.count();
         let queue = &mut *self.0.lock();
         queue.last_number += 1;
-        let (number, kind) = (queue.last_number, CommandKind::of(&command.action));
-        let (signer, count) =
-            (queue.signers.entry(command.signer).or_default(), command.request.count());
+        let (number, signer) = (queue.last_number, queue.signers.entry(key).or_default());
         // A signer's only command may wait twice as long, and so outlasts a flood.
-        let wait_max =
-            command.action.has_orders().then(|| WAIT_MAX * (1 + u32::from(signer.queued == 0)));
-        let queued = Queued { request, wait_max, answer: None, copies: 0, is_shed: false };
+        let wait_max = has_orders.then(|| WAIT_MAX * (1 + u32::from(signer.queued == 0)));
+        let queued = Queued {
+            request,
+            signer: key,
+            id,
+            takes_back,
+            is_strangers_order: is_strangers && has_orders,
+            wait_max,
+            answer: None,
+            copies: 0,
+            is_shed: false,
+            is_overtaken: false,
+        };
         queue.commands.insert(number, queued);
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
         match kind {
@@ -108,7 +190,7 @@ impl Outbox {
             CommandKind::Close => signer.closes.push(count),
             CommandKind::Order => {}
         }
-        Place { outbox: self, number, signer: command.signer, kind, count, stays_until: None }
+        Place { outbox: self.clone(), number, signer: key, kind, count, stays_until }
     }
 }
 
@@ -119,20 +201,33 @@ impl Queue {
 }
 
 impl Queued {
-    fn send(&mut self, connection: &Connection) {
+    fn send(&mut self, number: u64, signers: &mut HashMap<Key, Signer>, connection: &Connection) {
+        let is_resent_order = self.is_strangers_order && self.copies > 0;
+        if (is_resent_order || self.takes_back)
+            && let Some(signer) = signers.get_mut(&self.signer)
+        {
+            self.is_overtaken |=
+                is_resent_order && signer.has_overtaken(&self.signer, number, self.id);
+            if self.is_overtaken {
+                return;
+            }
+            if self.takes_back {
+                signer.note_taking_back(&self.signer, number, self.id);
+            }
+        }
         self.answer = Some(connection.submit_encoded(self.request.clone(), self.wait_max));
         self.copies += 1;
     }
 }
 
-impl Place<'_> {
-    /// Keeps this command until its `deadline` if its call ends while a copy may be on its way.
-    pub fn stay_until(&mut self, deadline: Stamp) {
-        self.stays_until = Some(deadline);
+impl Place {
+    #[cfg(test)]
+    pub fn number(&self) -> u64 {
+        self.number
     }
 
     /// Sees that this command is on `connection`, behind all earlier ones, and returns where its
-    /// answer will come. That is `None` if the connection has ended.
+    /// answer will come. That is `None` if the connection has ended, or the command is overtaken.
     pub fn send(&self, connection: &Connection) -> Option<oneshot::Receiver<Response>> {
         let queue = &mut *self.outbox.0.lock();
         if connection.is_closed() {
@@ -143,12 +238,14 @@ impl Place<'_> {
         }
         if queue.sent_through < self.number {
             let unsent = queue.commands.range_mut(queue.sent_through + 1..=self.number);
-            unsent.filter(|(_, it)| !it.is_shed).for_each(|(_, it)| it.send(connection));
+            unsent
+                .filter(|(_, it)| !it.is_shed)
+                .for_each(|(number, it)| it.send(*number, &mut queue.signers, connection));
             queue.sent_through = self.number;
         }
         let own = queue.commands.get_mut(&self.number).expect("it stays while its place does");
         if std::mem::take(&mut own.is_shed) || own.answer.is_none() {
-            own.send(connection);
+            own.send(self.number, &mut queue.signers, connection);
         }
         own.answer.take()
     }
@@ -173,6 +270,10 @@ impl Place<'_> {
     /// Whether any command has been answered in time since this one was submitted.
     pub fn has_another_run(&self) -> bool {
         self.outbox.0.lock().last_number_at_run >= self.number
+    }
+
+    pub fn is_overtaken(&self) -> bool {
+        self.outbox.0.lock().queued(self).is_overtaken
     }
 
     pub fn may_have_run(&self) -> bool {
@@ -201,15 +302,15 @@ impl Place<'_> {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Place {
     fn drop(&mut self) {
         let queue = &mut *self.outbox.0.lock();
-        let is_live = |it: &Queued| it.copies > 0 && !it.is_shed;
+        let is_live = |it: &Queued| it.copies > 0 && !it.is_shed && !it.is_overtaken;
         match self.stays_until.filter(|_| queue.commands.get(&self.number).is_some_and(is_live)) {
             Some(deadline) => _ = queue.abandoned.insert((deadline, self.number)),
             None => _ = queue.commands.remove(&self.number),
         }
-        if let Entry::Occupied(mut signer) = queue.signers.entry(self.signer) {
+        if let hash_map::Entry::Occupied(mut signer) = queue.signers.entry(self.signer) {
             let Signer { queued, closes, .. } = signer.get_mut();
             *queued -= 1;
             if self.kind == CommandKind::Close {

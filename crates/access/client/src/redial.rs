@@ -12,7 +12,7 @@ use wire::stream::Request;
 use wire::{Refusal, Role};
 
 use crate::backoff::Backoff;
-use crate::clock::LedgerClock;
+use crate::clock::{LedgerClock, READING_TIME_MAX};
 use crate::connection::LACKS_LEDGER;
 use crate::driver::Activity;
 use crate::feed_servers::FeedServers;
@@ -319,6 +319,9 @@ impl State {
 
     fn adopt(&self, connection: &Connection) {
         self.clock.set(connection.welcomed_at());
+        if connection.greeting_time() > READING_TIME_MAX.into() {
+            self.clock.doubt();
+        }
         self.connection.send_replace(Some(connection.clone()));
     }
 }

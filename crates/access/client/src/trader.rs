@@ -93,6 +93,10 @@ impl Trader {
         self.key.public()
     }
 
+    pub(crate) fn signs_outside(&self) -> bool {
+        self.key.secret().is_none()
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }

@@ -1,17 +1,18 @@
 //! Sending commands: in the order submitted, and never called refused while a copy may have run.
 
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use wire::stream::{Request, Response};
 use wire::*;
 
 use super::Ledger;
 use super::leaving::leave_if_nothing_runs;
+use super::line::Turn;
 use super::outcomes::{Fate, is_inadmissible};
 use super::signers::Signers;
 use super::time::CONFIRMATION_TIME_MAX;
 use crate::backoff::Backoff;
 use crate::clock::Called;
-use crate::outbox::Place;
+use crate::outbox::{Entry, Place};
 use crate::unsent::OtherCopies;
 use crate::{Error, Result, Signer};
 
@@ -92,12 +93,16 @@ impl Ledger {
     ///
     /// An error other than [`Error::Unknown`] means that no copy has run, or is on its way.
     pub fn submit(&self, signed: Signed) -> impl Future<Output = Result<Receipt>> {
-        self.settle(signed.into(), Holder::Caller)
+        let signed = Box::new(signed);
+        async move {
+            let Command { signer, ref action, .. } = signed.command;
+            let turn = self.0.lines.join(signer, action, self.patience(), None);
+            self.settle(signed, Holder::Caller, turn).await
+        }
     }
 
-    /// Signs and submits `action`. If the ledger's clock turns out to have jumped, so that the
-    /// command was out of time and never ran, signs it once more. It never does so on a gateway's
-    /// word, since both commands could then run. A report whose echo was outdated is signed again too.
+    /// Signs `action` once, and submits it. Only a price report, which needs no order, is signed again
+    /// if the ledger refuses its echo or its deadline.
     pub async fn execute(&self, key: &dyn Signer, action: Action) -> Result<Done> {
         self.execute_as_of(Called::now(self.host()), key, action).await
     }
@@ -109,19 +114,27 @@ impl Ledger {
         key: &dyn Signer,
         action: Action,
     ) -> Result<Done> {
-        let run = async |action, call| {
-            Ok(self.call_as_of(called, call, key, action, |_| ()).await?.0.outcome?)
-        };
-        let is_cured_by_signing = |refusal: &Refusal| match refusal {
-            Refusal::PricesStale => matches!(action, Action::Report { .. }),
-            _ => is_out_of_time(refusal) && !self.uses_gateway(),
-        };
-        match run(action.clone(), self.count_call(&action)).await {
-            Err(Error::Refused(refusal))
-                if is_cured_by_signing(&refusal)
-                    && called.age(self.host()) < self.life_of(&action) =>
+        if let Action::Report { .. } = action {
+            return Box::pin(self.execute_report(called, key, action)).await;
+        }
+        Ok(self.call_as_of(called, key, action, |_| ()).await?.0.outcome?)
+    }
+
+    async fn execute_report(
+        &self,
+        called: Called,
+        key: &dyn Signer,
+        report: Action,
+    ) -> Result<Done> {
+        let run =
+            async || Ok(self.call_as_of(called, key, report.clone(), |_| ()).await?.0.outcome?);
+        match run().await {
+            Err(Error::Refused(why))
+                if (why == Refusal::PricesStale
+                    || is_out_of_time(&why) && !self.uses_gateway())
+                    && called.age(self.host()) < self.life_of(&report) =>
             {
-                run(action, None).await
+                run().await
             }
             result => result,
         }
@@ -135,39 +148,34 @@ impl Ledger {
         action: Action,
         note: impl FnOnce(&Command) -> T,
     ) -> Result<(Receipt, T)> {
-        self.call_as_of(Called::now(self.host()), self.count_call(&action), key, action, note).await
+        self.call_as_of(Called::now(self.host()), key, action, note).await
     }
 
     async fn call_as_of<T>(
         &self,
         called: Called,
-        call: Option<u64>,
         key: &dyn Signer,
         action: Action,
         note: impl FnOnce(&Command) -> T,
     ) -> Result<(Receipt, T)> {
-        let command = self.draft_as_of(called, call, key.public(), action).await?;
-        let holder = Holder::ThisCall(call.and(key.secret()));
-        let send = |signed: Signed| self.send_new(signed.into(), holder, note);
-        match key.secret() {
-            Some(secret) => send(command.sign(secret)).await,
-            None => Box::pin(self.sign_and_send(called, command, key, send)).await,
-        }
-    }
-
-    async fn send_new<T>(
-        &self,
-        signed: Box<Signed>,
-        holder: Holder<'_>,
-        note: impl FnOnce(&Command) -> T,
-    ) -> Result<(Receipt, T)> {
+        let left = Span(self.life_of(&action).0.saturating_sub(called.age(self.host()).0));
+        let first_count = || self.host().random.u64() >> 1;
+        let turn = self.0.lines.join(key.public(), &action, left.into(), Some(&first_count));
+        let drafting = self.draft_as_of(called, turn.count, key.public(), action);
+        let command =
+            timeout_at(turn.ends_at, drafting).await.map_err(|_| self.unreachable(None))??;
+        let holder = Holder::ThisCall(turn.count.and(key.secret()));
+        let signed = Box::new(match key.secret() {
+            Some(secret) => command.sign(secret),
+            None => Box::pin(self.sign_in_time(called, command, key)).await?,
+        });
         if self.uses_gateway() && !self.has_time(&signed.command) {
             self.0.unsent.forget(&signed.command);
             self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
             return Err(Refusal::DeadlinePassed.into());
         }
         let noted = note(&signed.command);
-        Ok((self.settle(signed, holder).await?, noted))
+        Ok((self.settle(signed, holder, turn).await?, noted))
     }
 
     /// Passes on someone else's command, in order with their others. Whenever it may have run, any
@@ -188,7 +196,7 @@ impl Ledger {
     ) -> Result<Forwarded, Refusal> {
         let (request, signed) = encode_submission(signed.into(), encoding);
         self.0.unsent.forget(&signed.command);
-        match self.send(&signed.command, request, Holder::Stranger).await {
+        match self.send(&signed.command, request, Holder::Stranger, None).await {
             Ok(Response::Receipt(receipt)) => Ok(Forwarded::Receipt(receipt)),
             Ok(Response::SignedAnswer(receipt)) => Ok(Forwarded::Signed(receipt)),
             Ok(_) => Err(Error::Protocol { expected: "a receipt" }.into_refusal()),
@@ -228,12 +236,17 @@ impl Ledger {
     }
 
     /// The command is boxed because an `async fn` keeps room for every copy of its arguments.
-    async fn settle(&self, signed: Box<Signed>, holder: Holder<'_>) -> Result<Receipt> {
+    async fn settle(
+        &self,
+        signed: Box<Signed>,
+        holder: Holder<'_>,
+        turn: Turn<'_>,
+    ) -> Result<Receipt> {
         let unsent = &self.0.unsent;
         unsent.begin(&signed.command);
         let signers = self.0.signers.as_ref().inspect(|it| self.prepare_signers(it));
         let (request, signed) = encode_submission(signed, signers.map(|_| Encoding::Borsh));
-        let mut answer = self.send(&signed.command, request, holder).await;
+        let mut answer = self.send(&signed.command, request, holder, Some(turn)).await;
         if let Some(signers) = signers {
             answer = Box::pin(self.check_answer(signers, &signed, holder, answer)).await;
         } else if let Err(Failure { refusal: Some(refusal), in_doubt }) = &mut answer {
@@ -251,7 +264,12 @@ impl Ledger {
             let was_late = clock.now().is_some_and(|now| now > signed.command.deadline);
             if !(was_late && *refusal == Refusal::DeadlinePassed) {
                 clock.doubt();
+                self.0.timeline.forget();
             }
+        }
+        if let Err(Failure { refusal: Some(Refusal::NotActivated { .. }), .. }) = &answer {
+            // A backup may be of an earlier version.
+            self.0.timeline.forget();
         }
         if signed.command.action.is_report() {
             self.0.last_seen.follow(answer.as_ref().ok());
@@ -381,7 +399,7 @@ impl Ledger {
     async fn second_opinion(&self, signed: &Signed) -> Option<Result<Response, Failure>> {
         timeout(CONFIRMATION_TIME_MAX, self.connection()).await.ok()?;
         let (request, _) = encode_submission(signed.clone().into(), None);
-        match self.send(&signed.command, request, Holder::Caller).await {
+        match self.send(&signed.command, request, Holder::Caller, None).await {
             Err(Failure { refusal, .. }) if refusal.as_ref().is_none_or(Refusal::is_retryable) => {
                 None
             }
@@ -411,15 +429,22 @@ impl Ledger {
         command: &Command,
         request: Vec<u8>,
         holder: Holder<'_>,
+        turn: Option<Turn<'_>>,
     ) -> Result<Response, Failure> {
+        let outbox = &self.0.lines.outbox;
         if let Some(now) = self.redialer().clock().now() {
-            self.0.outbox.drop_expired(now);
+            outbox.drop_expired(now);
         }
-        let (mut place, mut refusal) = (self.0.outbox.join(command, request.into()), None);
         // A stranger resends its own commands in order, and could fill the memory by hanging up.
-        if !holder.is_stranger() || self.uses_gateway() {
-            place.stay_until(command.deadline);
-        }
+        let stays = !holder.is_stranger() || self.uses_gateway();
+        let (entry, mut refusal) =
+            (Entry::new(command, request.into(), stays, holder.is_stranger()), None);
+        let place = match turn {
+            Some(turn) => {
+                turn.pass(entry).await.ok_or(Failure { refusal: None, in_doubt: false })?
+            }
+            None => outbox.join(entry),
+        };
         let sending = self.keep_sending(command, &place, holder, &mut refusal);
         let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
         answer
@@ -427,12 +452,32 @@ impl Ledger {
             .ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
     }
 
+    /// What became of the copies of an order that is not sent again. If none ran, it counts as shed.
+    async fn answer_overtaken(
+        &self,
+        order: &Command,
+        place: &Place,
+        refusal: &mut Option<Refusal>,
+    ) -> Option<Response> {
+        if let Some(_turn) = self.inquiry().await
+            && let Some(receipt) = self.signed_receipt(order).await
+        {
+            return Some(Response::Receipt(receipt));
+        }
+        if let Fate::Decided(receipt) = self.fate_of_shed(order, None).await? {
+            return Some(Response::Receipt(receipt));
+        }
+        place.settled();
+        *refusal = Some(Refusal::Overloaded);
+        None
+    }
+
     /// Repeats a command until it is answered or refused for good, and keeps the `last` refusal.
     /// A shed order is repeated only if there is no other way to learn what an earlier copy did.
     async fn keep_sending(
         &self,
         command: &Command,
-        place: &Place<'_>,
+        place: &Place,
         holder: Holder<'_>,
         last: &mut Option<Refusal>,
     ) -> Option<Response> {
@@ -446,7 +491,12 @@ impl Ledger {
             {
                 return None;
             }
-            let Some(answer) = place.send(&connection) else { continue };
+            let Some(answer) = place.send(&connection) else {
+                match place.is_overtaken() {
+                    true => return Box::pin(self.answer_overtaken(command, place, last)).await,
+                    false => continue,
+                }
+            };
             is_shed = false;
             let tests_gateway = self.uses_gateway() && self.has_time(command);
             let refusal = match answer.await {

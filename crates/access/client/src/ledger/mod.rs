@@ -2,6 +2,7 @@
 
 mod commands;
 mod leaving;
+mod line;
 mod lists;
 mod numbers;
 mod outcomes;
@@ -13,11 +14,14 @@ mod signed;
 mod signers;
 mod signing;
 mod time;
+mod timeline;
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use host::Host;
 use tokio::time::timeout;
@@ -30,9 +34,7 @@ use crate::backoff::Backoff;
 use crate::clock::Called;
 use crate::directory::Directory;
 use crate::finder::{Dialer, Finder};
-use crate::in_order::InOrder;
 use crate::meanings::Meanings;
-use crate::outbox::Outbox;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
 use crate::unsent::Unsent;
@@ -56,18 +58,16 @@ struct Inner {
     direct: Option<Ledger>,
     /// Who must have signed its answers, if they come through a gateway that is not trusted.
     signers: Option<Arc<Signers>>,
-    /// Those who wait for the clock take this in turn, so their commands stay in order.
-    clock_reading: InOrder<Option<time::Lead>>,
+    clock: time::Reading,
+    timeline: timeline::Reading,
     meanings: Arc<Meanings>,
-    /// The ledger's names as last read. Commands take this in turn too.
-    names: InOrder<Option<numbers::Reading>>,
+    names: numbers::Reading,
     last_seen: reports::LastSeen,
-    outbox: Outbox,
+    lines: line::Lines,
     /// Turns at asking what became of a command.
     inquiries: tokio::sync::Semaphore,
     lists: lists::Batches,
     sessions: sessions::Sessions,
-    signing: signing::Queues,
     unsent: Arc<Unsent>,
 }
 
@@ -94,13 +94,13 @@ impl Ledger {
             signers: None,
             meanings: meanings.clone(),
             names: Default::default(),
-            clock_reading: Default::default(),
+            clock: Default::default(),
+            timeline: Default::default(),
             last_seen: Default::default(),
-            outbox: Outbox::default(),
+            lines: Default::default(),
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
             lists: Default::default(),
             sessions: Default::default(),
-            signing: Default::default(),
             unsent: Arc::default(),
         }))
     }
@@ -127,13 +127,13 @@ impl Ledger {
             signers,
             meanings: self.0.meanings.clone(),
             names: Default::default(),
-            clock_reading: Default::default(),
+            clock: Default::default(),
+            timeline: Default::default(),
             last_seen: Default::default(),
-            outbox: Outbox::default(),
+            lines: Default::default(),
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
             lists: Default::default(),
             sessions: Default::default(),
-            signing: Default::default(),
             unsent: self.0.unsent.clone(),
         }))
     }
@@ -201,6 +201,7 @@ impl Ledger {
     }
 
     /// A command with a new request id, whose deadline counts from `now` on the ledger's clock.
+    /// That id names no [`Timeline`], so make orders and payments with [`sign`](Self::sign).
     pub fn command(&self, signer: Key, action: Action, now: Stamp) -> Command {
         self.note_unsent(self.draft(None, signer, action, now))
     }
@@ -215,7 +216,6 @@ impl Ledger {
         let deadline = now.after(self.life_of(&action));
         let random = RequestId(self.host().random.bytes());
         let request = call.map_or(random, |count| random.with_count(count));
-        let request = self.with_term_if_ahead(request, now);
         Command { deployment: *deployment, ledger: *ledger, signer, request, deadline, action }
     }
 
@@ -247,8 +247,13 @@ impl Ledger {
         if let Action::Report { .. } = action {
             return Box::pin(self.report_as_of(called, signer, action)).await;
         }
+        // The timeline comes first, so a restore that gives the numbers other meanings cannot slip between.
+        let timeline = self.timeline_for(&action).await?;
         self.check_numbers(&action).await?;
-        let command = self.draft(call, signer, action, self.stamp_at(called).await?);
+        let mut command = self.draft(call, signer, action, self.stamp_at(called).await?);
+        if let Some(timeline) = timeline {
+            command.request = command.request.naming(timeline, &command.action);
+        }
         Ok(self.note_unsent(command))
     }
 
@@ -354,6 +359,15 @@ impl Ledger {
 
     pub(crate) fn patience(&self) -> Duration {
         self.0.options.patience
+    }
+
+    /// Such waits are rare and their futures are large, so boxing them keeps every command's task small.
+    fn within_patience<T>(
+        &self,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Pin<Box<impl Future<Output = Result<T>>>> {
+        let waiting = timeout(self.patience(), wait);
+        Box::pin(waiting.map(|it| it.unwrap_or_else(|_| Err(self.unreachable(None)))))
     }
 
     pub(crate) fn redialer(&self) -> &Redialer {

@@ -1,100 +1,98 @@
 //! Checking, before it is signed, that a number still names what the program means by it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use tokio::task::coop::unconstrained;
-use tokio::time::{Instant, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use wire::stream::Consistency;
 use wire::{Action, Key, LedgerId, Query};
 
 use super::Ledger;
 use crate::Result;
 use crate::meanings::{Named, Number, named_in};
+use crate::shared_read::SharedRead;
 
 /// How long a ledger's names are believed. A restore and a new listing take longer.
 const NAMES_KEPT: Duration = Duration::from_secs(1);
 /// Names that are used at this age are read again in the background. Otherwise a busy client's
 /// commands would all wait for a read once a second, and then leave in a burst.
 const RENEWAL_AGE: Duration = Duration::from_millis(500);
-/// Only a restore changes what a number names, and it skips a thousand times as many terms as this.
-const ELECTIONS_MAX: u64 = 1_000;
 
+#[derive(Default)]
 pub(super) struct Reading {
-    names: Arc<Named>,
-    /// Of the block at which they were last known to hold.
+    kept: Mutex<Option<Kept>>,
+    read: SharedRead,
+}
+
+struct Kept {
+    names: Named,
+    /// When they were asked for, and the term of the block that had them.
+    asked_at: Instant,
     term: u64,
-    read_at: Instant,
-    renewal: Option<AbortOnDropHandle<Result<Reading>>>,
+    /// When they were last known to hold.
+    confirmed_at: Instant,
 }
 
 impl Ledger {
-    /// While one command waits for the names, later ones wait behind it, so that none overtakes it.
     pub(super) async fn check_numbers(&self, action: &Action) -> Result<()> {
         let numbers = self.meanings().later_numbers(action);
-        if self.0.names.if_free(|kept| self.confirms(kept, &numbers)) == Some(true) {
+        if numbers.is_empty() {
             return Ok(());
         }
-        let checked = timeout(self.patience(), self.check_in_turn(numbers)).boxed().await;
-        checked.unwrap_or_else(|_| Err(self.unreachable(None)))
+        match self.age_of_names(&numbers) {
+            Some(age) if age < NAMES_KEPT => {
+                if age >= RENEWAL_AGE {
+                    self.0.names.read.begin(|| self.clone().renew_names(false));
+                }
+                Ok(())
+            }
+            _ => self.within_patience(self.check_afresh(&numbers)).await,
+        }
     }
 
-    async fn check_in_turn(&self, numbers: Vec<Number>) -> Result<()> {
-        let mut kept = self.0.names.lock().await;
-        if self.confirms(&mut kept, &numbers) {
-            return Ok(());
+    async fn check_afresh(&self, numbers: &[Number]) -> Result<()> {
+        let (Reading { kept, read }, began) = (&self.0.names, Instant::now());
+        loop {
+            let are_in_doubt = self.age_of_names(numbers).is_none();
+            read.finish(|| self.clone().renew_names(are_in_doubt)).await?;
+            if self.age_of_names(numbers).is_some() {
+                return Ok(());
+            }
+            if let Some(Kept { names, .. }) = kept.lock().as_ref().filter(|it| it.asked_at >= began)
+            {
+                // The ledger itself refuses a number that it does not list.
+                let mut listed = numbers.iter().filter_map(|it| Some((*it, names.get(it)?)));
+                return Ok(listed.try_for_each(|(it, name)| self.meanings().check(it, name))?);
+            }
         }
-        kept.prolong();
-        if let Some(renewal) = kept.as_mut().and_then(|it| it.renewal.as_mut()) {
-            *kept = renewal.await.ok().and_then(Result::ok);
-            if self.confirms(&mut kept, &numbers) {
+    }
+
+    /// The time since the kept names were confirmed, if they give each of `numbers` its meaning.
+    fn age_of_names(&self, numbers: &[Number]) -> Option<Duration> {
+        let kept = self.0.names.kept.lock();
+        let Kept { names, confirmed_at, .. } = kept.as_ref()?;
+        let is_as_meant = |number: &Number| {
+            names.get(number).is_some_and(|it| self.meanings().check(*number, it).is_ok())
+        };
+        numbers.iter().all(is_as_meant).then(|| confirmed_at.elapsed())
+    }
+
+    /// The listings of 500 markets take 60 kB. Only a restore changes what a number names, and it
+    /// changes the term, so a small question is enough unless the names `are_in_doubt`.
+    async fn renew_names(self, are_in_doubt: bool) -> Result<()> {
+        let (kept, is_venue) = (&self.0.names.kept, self.id() == LedgerId::VENUE);
+        if is_venue && !are_in_doubt {
+            let term = self.margin(Key([0; 32])).await?.at.term;
+            if let Some(kept) = kept.lock().as_mut().filter(|it| it.term == term) {
+                kept.confirmed_at = Instant::now();
                 return Ok(());
             }
         }
-        let names = &kept.insert(self.clone().read_names().await?).names;
-        // The ledger itself refuses a number that it does not list.
-        let mut listed = numbers.iter().filter_map(|number| Some((*number, names.get(number)?)));
-        Ok(listed.try_for_each(|(number, name)| self.meanings().check(number, name))?)
-    }
-
-    /// Whether the `kept` names are recent, and give each of `numbers` its meaning. Renews them when due.
-    fn confirms(&self, kept: &mut Option<Reading>, numbers: &[Number]) -> bool {
-        let Some(reading) = kept.as_mut().filter(|_| !numbers.is_empty()) else {
-            return numbers.is_empty();
-        };
-        if let Some(renewal) = reading.renewal.take_if(|it| it.is_finished())
-            && let Some(Ok(Ok(renewed))) = unconstrained(renewal).now_or_never()
-        {
-            *reading = renewed;
-        }
-        let age = reading.read_at.elapsed();
-        if age >= RENEWAL_AGE && reading.renewal.is_none() {
-            let renewal = self.clone().renew(reading.names.clone(), reading.term);
-            reading.renewal = Some(AbortOnDropHandle::new(tokio::spawn(renewal)));
-        }
-        let is_as_meant = |number: &Number| {
-            reading.names.get(number).is_some_and(|it| self.meanings().check(*number, it).is_ok())
-        };
-        age < NAMES_KEPT && numbers.iter().all(is_as_meant)
-    }
-
-    /// The listings of 500 markets take 60 kB, so it first asks a small question, for its block's term.
-    async fn renew(self, names: Arc<Named>, known_in: u64) -> Result<Reading> {
-        if self.id() == LedgerId::VENUE {
-            let term = self.margin(Key([0; 32])).await?.at.term;
-            if term.checked_sub(known_in).is_some_and(|elections| elections < ELECTIONS_MAX) {
-                return Ok(Reading { names, term, read_at: Instant::now(), renewal: None });
-            }
-        }
-        self.read_names().await
-    }
-
-    async fn read_names(self) -> Result<Reading> {
-        let query = if self.id() == LedgerId::VENUE { Query::Listings } else { Query::Supply };
+        let (query, asked_at) =
+            (if is_venue { Query::Listings } else { Query::Supply }, Instant::now());
         let read = self.query(query, Consistency::Linearizable).await?;
-        let (names, term) = (named_in(&read.value).into(), read.at.term);
-        Ok(Reading { names, term, read_at: Instant::now(), renewal: None })
+        let (names, term) = (named_in(&read.value), read.at.term);
+        *kept.lock() = Some(Kept { names, asked_at, term, confirmed_at: Instant::now() });
+        Ok(())
     }
 }

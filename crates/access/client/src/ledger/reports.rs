@@ -12,6 +12,7 @@ use wire::*;
 
 use super::Ledger;
 use crate::clock::Called;
+use crate::shared_read::SharedRead;
 use crate::{At, Error, Result};
 
 /// How long a block serves as the echo. A report's age counts from it.
@@ -21,8 +22,7 @@ const ECHO_KEPT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct LastSeen {
     seen: Mutex<Option<Seen>>,
-    /// Reports take this in turn, so that they stay in order and share one read.
-    reading: tokio::sync::Mutex<()>,
+    read: SharedRead,
 }
 
 #[derive(Clone, Copy)]
@@ -95,17 +95,22 @@ impl Ledger {
     }
 
     async fn last_seen(&self) -> Result<Seen> {
-        let LastSeen { seen, reading } = &self.0.last_seen;
-        let read = async {
-            let _turn = reading.lock().await;
-            if let Some(seen) = seen.lock().filter(|it| it.at.elapsed() < ECHO_KEPT) {
-                return Ok(seen);
+        let LastSeen { seen, read } = &self.0.last_seen;
+        let recent = async {
+            loop {
+                if let Some(seen) = seen.lock().filter(|it| it.at.elapsed() < ECHO_KEPT) {
+                    return Ok(seen);
+                }
+                read.finish(|| self.clone().read_echo()).await?;
             }
-            let At { at, value } = self.versions().await?;
-            let version = value.active.try_into().unwrap_or(Version::CURRENT);
-            Ok(*seen.lock().insert(Seen { version, echo: at.echo(), at: Instant::now() }))
         };
-        let read = tokio::time::timeout(self.patience(), read).await;
-        read.unwrap_or_else(|_| Err(self.unreachable(None)))
+        self.within_patience(recent).await
+    }
+
+    async fn read_echo(self) -> Result<()> {
+        let At { at, value } = self.versions().await?;
+        let version = value.active.try_into().unwrap_or(Version::CURRENT);
+        *self.0.last_seen.seen.lock() = Some(Seen { version, echo: at.echo(), at: Instant::now() });
+        Ok(())
     }
 }

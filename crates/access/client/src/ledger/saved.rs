@@ -17,13 +17,12 @@ impl Ledger {
         let limit = SAVED_DEADLINE_MAX;
         Refusal::unless(life <= limit, format_args!("a saved command can last at most {limit}"))?;
         action.check_size().and(action.check_recipients())?;
-        let active = self.versions().await?.value.active;
-        active.try_into().unwrap_or(Version::CURRENT).require_saved_commands()?;
         // A restore that gave the action's numbers other meanings must not come between these two unnoticed.
-        let At { at, value: view } = self.overview().await?;
+        let At { at, value: timeline } = self.read_timeline().await?;
+        timeline.version.try_into().unwrap_or(Version::CURRENT).require_saved_commands()?;
         self.check_numbers(&action).await?;
         let draft = self.draft(None, signer, action, at.stamp);
-        let request = draft.request.saved_after(view.restores.last().map(|it| it.stamp));
+        let request = draft.request.naming(timeline, &draft.action);
         Ok(Command { request, deadline: at.stamp.after(life), ..draft })
     }
 }

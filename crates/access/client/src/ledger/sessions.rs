@@ -3,8 +3,8 @@
 //! A handle keeps its commands in order, so each has a [`Session`] of its own. A shed order is barred by
 //! the session's next cancel. A handle does not wait for its caller to send one, but sends a barrier.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -24,7 +24,6 @@ const CLOSES_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Sessions {
-    calls: OnceLock<AtomicU64>,
     rests_until: Mutex<Option<Instant>>,
     /// Of the signers whose shed orders wait for a barrier.
     barriers: Mutex<HashMap<Key, Arc<Barriers>>>,
@@ -55,14 +54,7 @@ impl Drop for Waiting<'_> {
 }
 
 impl Ledger {
-    /// Counts a trade that is to be sent now. One that is only signed may be sent at any time.
-    pub(super) fn count_call(&self, action: &Action) -> Option<u64> {
-        let start = || (self.host().random.u64() >> 1).into();
-        let next = || self.0.sessions.calls.get_or_init(start).fetch_add(1, Relaxed);
-        matches!(action, Action::Trade { .. }).then(next)
-    }
-
-    /// Tries to have the venue bar an order that was [counted](Self::count_call) here, and was shed.
+    /// Tries to have the venue bar an order that was counted here, and was shed.
     /// Only a replica's list says whether that came about.
     pub(super) async fn bar(&self, order: &Command, key: &SecretKey) {
         let Action::Trade { account, .. } = order.action else { return };
@@ -78,7 +70,7 @@ impl Ledger {
             // It is just past the shed orders, so it bars no later call. Earlier ones are ahead of it on
             // the connection, but a shed close is sent again.
             let wanted = waiting.barriers.wanted.load(Relaxed);
-            while self.0.outbox.has_close_before(&signer, wanted) {
+            while self.0.lines.outbox.has_close_before(&signer, wanted) {
                 sleep(CLOSES_GAP).await;
             }
             let Some(now) = self.now().await.ok().filter(|now| *now <= order.deadline) else {

@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
-use wire::{BlockInfo, RequestId, Span, Stamp};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use wire::{Span, Stamp};
 
 use super::Ledger;
+use crate::clock::{Called, READING_TIME_MAX};
+use crate::shared_read::SharedRead;
 use crate::{Error, Result};
 
 /// How long the replicas have to confirm a gateway's word. Some clients cannot reach them at all.
@@ -16,9 +21,15 @@ const CONFIRMATION_KEPT: Duration = Duration::from_secs(60);
 /// How far a replica has signed that the ledger's clock is ahead of this machine's. A ledger stays
 /// ahead once its replicas' clocks have been, since its stamps never go back.
 #[derive(Clone, Copy)]
-pub(super) struct Lead {
+struct Lead {
     ahead: Span,
     asked_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Reading {
+    lead: Mutex<Option<Lead>>,
+    read: SharedRead,
 }
 
 impl Ledger {
@@ -26,64 +37,65 @@ impl Ledger {
     /// afresh every few minutes, and after a deadline that it refused unexpectedly.
     pub async fn now(&self) -> Result<Stamp> {
         let clock = self.redialer().clock();
-        if let Some(now) = clock.now().filter(|_| !clock.is_stale())
-            && self.0.clock_reading.if_free(|lead| self.is_believed(now, *lead)) == Some(true)
-        {
+        if let Some(now) = clock.now().filter(|now| !clock.is_stale() && self.is_believed(*now)) {
             return Ok(now);
         }
-        // This is rare and its future is large, so boxing it keeps every command's task small.
-        let read = Box::pin(timeout(self.0.options.patience, self.read_clock())).await;
-        read.unwrap_or_else(|_| Err(self.unreachable(None)))
+        let read = async {
+            loop {
+                self.0.clock.read.finish(|| self.reading_clock()).await?;
+                if let Some(now) = clock.now().filter(|now| self.is_believed(*now)) {
+                    return Ok(now);
+                }
+            }
+        };
+        self.within_patience(read).await
     }
 
-    async fn read_clock(&self) -> Result<Stamp> {
+    /// Boxing it hides its type, which would otherwise contain itself.
+    fn reading_clock(&self) -> BoxFuture<'static, Result<()>> {
+        self.clone().read_clock().boxed()
+    }
+
+    async fn read_clock(self) -> Result<()> {
         let clock = self.redialer().clock();
-        let mut lead = self.0.clock_reading.lock().await;
         if clock.now().is_none() {
-            lead.prolong();
-            self.connection().await;
+            self.within_patience(self.connection().map(Ok)).await?;
         }
-        let now = || clock.now().ok_or_else(|| self.unreachable(None));
-        let is_believed = self.is_believed(now()?, *lead);
-        if !is_believed || clock.is_stale() {
-            lead.prolong();
-            let BlockInfo { stamp, term, .. } = match self.overview().await {
-                Ok(overview) => overview.at,
-                Err(error) if is_believed || !self.uses_gateway() => return Err(error),
-                Err(_) => {
-                    let (ledger, ahead) = (self.0.name.clone(), self.ahead(now()?));
-                    return Err(Error::ClockAhead { ledger, ahead });
-                }
-            };
-            clock.set(stamp);
-            clock.set_term(term);
-            *lead = Some(Lead { ahead: self.ahead(stamp), asked_at: Instant::now() });
-            return Ok(stamp);
+        let now = clock.now().ok_or_else(|| self.unreachable(None))?;
+        let is_believed = self.is_believed(now);
+        if is_believed && !clock.is_stale() {
+            return Ok(());
         }
-        now()
+        let stamp = self.read_stamp().await.map_err(|error| match is_believed {
+            true => error,
+            false => Error::ClockAhead { ledger: self.0.name.clone(), ahead: self.ahead(now) },
+        })?;
+        clock.set(stamp);
+        let lead = Lead { ahead: self.ahead(stamp), asked_at: Instant::now() };
+        *self.0.clock.lead.lock() = Some(lead);
+        Ok(())
+    }
+
+    /// A slow answer may have waited for this process. A path that is always slow is taken as it is.
+    async fn read_stamp(&self) -> Result<Stamp> {
+        let asked = Called::now(self.host());
+        let stamp = self.versions().await?.at.stamp;
+        match asked.age(self.host()) > READING_TIME_MAX {
+            true => Ok(self.versions().await?.at.stamp),
+            false => Ok(stamp),
+        }
     }
 
     fn ahead(&self, stamp: Stamp) -> Span {
         stamp.since(Stamp(self.redialer().dialer().host.clock.wall_micros()))
     }
 
-    /// A replica is believed too, but a clock that is ahead must be read with its term.
-    fn is_believed(&self, now: Stamp, lead: Option<Lead>) -> bool {
-        let lead = if self.uses_gateway() { Lead::recent(lead) } else { lead };
-        let confirmed = lead.map_or(0, |lead| lead.ahead.0);
-        self.ahead(now).0.saturating_sub(confirmed) <= self.0.options.clock_skew_max.0
-    }
-
-    /// Has a `request` name the ledger's term, if its clock is ahead `now`.
-    pub(super) fn with_term_if_ahead(&self, request: RequestId, now: Stamp) -> RequestId {
-        let term = self.redialer().clock().term();
-        let term = term.filter(|_| self.ahead(now) > self.0.options.clock_skew_max);
-        term.map_or(request, |it| request.naming_term(it))
-    }
-}
-
-impl Lead {
-    fn recent(lead: Option<Self>) -> Option<Self> {
-        lead.filter(|lead| lead.asked_at.elapsed() < CONFIRMATION_KEPT)
+    fn is_believed(&self, now: Stamp) -> bool {
+        let allowed = || {
+            let lead = self.0.clock.lead.lock();
+            let recent = lead.filter(|lead| lead.asked_at.elapsed() < CONFIRMATION_KEPT);
+            recent.map_or(0, |lead| lead.ahead.0).saturating_add(self.0.options.clock_skew_max.0)
+        };
+        !self.uses_gateway() || self.ahead(now).0 <= allowed()
     }
 }

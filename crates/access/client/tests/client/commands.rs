@@ -61,7 +61,7 @@ async fn a_deadline_too_far_is_a_refusal_only_if_nobody_can_send_the_command_aga
     let replicas = Scripted::start().await;
     let venue = replicas.connect(Options::default());
     let too_far = Refusal::DeadlineTooFar { limit: DEADLINE_MAX };
-    replicas.script().refusals = vec![too_far.clone(); 3];
+    replicas.script().refusals = vec![too_far.clone(); 2];
     assert_eq!(venue.execute(&trader(), ACTION).await, Err(too_far.into()));
 
     let early = venue.submit(venue.sign(&trader(), ACTION).await.unwrap()).await;
@@ -90,7 +90,7 @@ async fn a_forwarded_command_that_is_too_new_stays_open_until_it_expires() {
     let unreadable = Refusal::Malformed { cause: "an unknown variant".into() };
     for (refusal, code) in [(too_new, "not_activated"), (unreadable, "unavailable")] {
         let action =
-            Action::Operate { operation: Operation::Activate { version: Version::V6 }.into() };
+            Action::Operate { operation: Operation::Activate { version: Version::V7 }.into() };
         let signed = venue.sign(&trader(), action).await.unwrap();
         replicas.script().refusals = vec![refusal; 2];
         assert_eq!(venue.forward_command(signed.clone()).await.unwrap_err().code(), code);
@@ -221,6 +221,7 @@ async fn deadlines_follow_the_ledgers_clock_even_when_it_jumps() {
     let venue = replicas.connect(Options::default());
     venue.execute(&trader(), ACTION).await.unwrap();
     replicas.script().clock = Span::hours(25);
+    assert_eq!(venue.execute(&trader(), ACTION).await, Err(Refusal::DeadlinePassed.into()));
     venue.execute(&trader(), ACTION).await.unwrap();
     let deadlines: Vec<_> = replicas
         .script()
@@ -232,7 +233,7 @@ async fn deadlines_follow_the_ledgers_clock_even_when_it_jumps() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_command_that_is_signed_again_gets_no_more_time() {
+async fn a_command_that_a_jump_made_late_gets_no_more_time() {
     let replicas = Scripted::start().await;
     let (venue, key) = (replicas.connect(Options::default()), trader());
     venue.now().await.unwrap();
@@ -242,9 +243,8 @@ async fn a_command_that_is_signed_again_gets_no_more_time() {
         replicas.script().clock = Span::hours(25);
         replicas.elect(1);
     });
-    assert_eq!(done, Ok(Done::Accepted));
-    let last = replicas.script().copies.last().unwrap().command.deadline;
-    assert_eq!((last.0 + 500_000) / 1_000_000, 90_020);
+    assert_eq!(done, Err(Refusal::DeadlinePassed.into()));
+    assert_eq!(replicas.script().receipts.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -313,17 +313,16 @@ async fn calls_that_wait_for_the_clock_together_give_up_together() {
     for done in join_all([ACTION; 10].map(|action| venue.execute(&key, action))).await {
         assert_eq!(done.unwrap_err().code(), "unreachable");
     }
-    assert_eq!(began.elapsed(), Options::default().patience);
+    assert_eq!(began.elapsed(), Options::default().deadline.into());
 }
 
 #[tokio::test(start_paused = true)]
 async fn waiting_for_the_clock_uses_up_a_commands_deadline() {
     let report = Action::Report { markets: vec![], assets: vec![] };
-    let too_late = || Err(Refusal::DeadlinePassed.into());
     for (action, outage_ms, expected) in [
         (ACTION, 3_000, Ok(Done::Accepted)),
-        (ACTION, 25_000, too_late()),
-        (report, 3_000, too_late()),
+        (ACTION, 25_000, Err("unreachable")),
+        (report, 3_000, Err("unreachable")),
     ] {
         let replicas = Scripted::start().await;
         let (venue, key) = (in_a_long_outage(&replicas).await, trader());
@@ -331,7 +330,11 @@ async fn waiting_for_the_clock_uses_up_a_commands_deadline() {
             sleep(outage_ms * MS).await;
             replicas.script().moods = Default::default();
         });
-        assert_eq!(done, expected);
+        let copies = usize::from(expected.is_ok());
+        assert_eq!(
+            (done.map_err(|it| it.code()), replicas.script().copies.len()),
+            (expected, copies)
+        );
     }
 }
 
@@ -428,8 +431,9 @@ async fn an_order_that_a_new_leader_sheds_is_asked_about_after_its_deadline_and_
         [(Mood::Mute, 2, Ok(Done::Accepted)), (Mood::CutOff, 1, Err(Refusal::Overloaded.into()))]
     {
         let (replicas, key) = (Scripted::start().await, trader());
-        replicas.script().moods[0] = old_leader;
         let venue = replicas.connect(Options::default());
+        venue.sign(&key, bid(false)).await.unwrap();
+        replicas.script().moods[0] = old_leader;
         let (done, ()) = tokio::join!(venue.execute(&key, bid(false)), async {
             sleep(50 * MS).await;
             replicas.script().refusals = vec![Refusal::Overloaded; 2];
@@ -514,23 +518,6 @@ async fn a_gateways_clock_that_is_ahead_is_believed_once_three_replicas_confirm_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_command_names_the_term_only_while_the_ledgers_clock_is_ahead() {
-    for (ahead, term) in [(0, None), (60, Some(1_000_001))] {
-        let replicas = Scripted::start().await;
-        let wall = replicas.world.machine("watch").start().clock.wall_micros();
-        replicas.script().clock = Span(wall + Span::seconds(ahead).0);
-        let own = replicas.script().term;
-        replicas.script().skipped_terms = 1_000_001 - own;
-        for client in
-            [with_gateway(&replicas).venue().clone(), replicas.connect(Options::default())]
-        {
-            let signed = client.sign(&trader(), ACTION).await.unwrap();
-            assert_eq!(signed.command.request.named_term(), term);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_replaced_replicas_key_is_not_believed_after_five_minutes() {
     let replicas = Scripted::start().await;
     let venue = with_gateway(&replicas).venue().clone();
@@ -557,14 +544,18 @@ async fn a_busy_trader_never_waits_for_names_and_still_learns_within_a_second_th
         sleep(50 * MS).await;
         sign().now_or_never().expect("it waited").unwrap();
     }
-    // Neither an election nor a pause in its trading makes it read them again.
+    // A pause in its trading does not make it read them again, and a new term does so once.
+    sleep(5_000 * MS).await;
+    sign().await.unwrap();
+    assert_eq!(replicas.script().listings_questions, 1);
     replicas.kill(0);
     replicas.elect(1);
     sleep(5_000 * MS).await;
     sign().await.unwrap();
-    assert_eq!(replicas.script().listings_questions, 1);
+    assert_eq!(replicas.script().listings_questions, 2);
 
-    replicas.script().skipped_terms = 1_000_000;
+    // Two restores of one backup can have terms this close.
+    replicas.script().skipped_terms = 1;
     replicas.script().markets = vec![Market::standard(market, "SECOND")];
     let changed = Instant::now();
     while sign().await.is_ok() {

@@ -4,6 +4,8 @@ mod commands;
 mod failover;
 mod late_copies;
 mod ledgers;
+mod line;
 mod scripted;
 mod signers;
 mod streams;
+mod timelines;

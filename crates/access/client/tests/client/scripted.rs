@@ -52,6 +52,7 @@ pub struct Script {
     pub skipped_terms: u64,
     /// The block that a restore kept, and the restore's own, which follows it.
     pub restore: Option<(u64, u64)>,
+    pub restored_at: Option<Stamp>,
     /// Without one it is 3, which takes plain reports.
     pub active_version: Option<u16>,
     pub markets: Vec<Market>,
@@ -68,6 +69,9 @@ pub struct Script {
     pub skip: Option<u64>,
     /// Whether the next connection to carry a command, or a question about one, falls silent for good.
     pub stalls: bool,
+    /// How long these answers take to arrive.
+    pub greeting_delay: Duration,
+    pub query_delay: Duration,
 }
 
 #[derive(Clone)]
@@ -159,7 +163,15 @@ impl Scripted {
                 {
                     return std::future::pending().await;
                 }
+                let delay = match request {
+                    Request::Hello { .. } => self.script().greeting_delay,
+                    Request::Query { .. } => self.script().query_delay,
+                    _ => Duration::ZERO,
+                };
                 if let Some(response) = self.answer_as_gateway(seat, id, request, &mut streams) {
+                    if !delay.is_zero() {
+                        sleep(delay).await;
+                    }
                     writer.queue(&encode(&Answer { id, response }));
                 }
             }
@@ -309,7 +321,9 @@ impl Scripted {
                     operators,
                     links: vec![],
                     protocol: self.deployment.protocol,
-                    restores: vec![],
+                    restores: Vec::from_iter(
+                        script.restored_at.map(|stamp| Restore { kept: 0, stamp }),
+                    ),
                 };
                 Response::View { at, view: View::Ledger(Box::new(view)) }
             }

@@ -160,7 +160,7 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
     let client = target.connect()?;
     let (command, signature) = read_saved(file, client.deployment())?;
     let signature = signature.ok_or_else(|| bad(file, "it is not signed yet"))?;
-    let (ledger, request) = (client.ledger(command.ledger)?, command.request);
+    let ledger = client.ledger(command.ledger)?;
     let name = ledger.name();
     if is_closed_to(ledger, &command).await {
         let why = format!(
@@ -169,9 +169,8 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
         return Err(Failure::new(Refusal::CLOSED.code(), why));
     }
     let receipt = match ledger.submit(Signed { command, signature, cosignatures: vec![] }).await {
-        Err(error @ client::Error::Unknown { .. })
-            if let Ok(view) = ledger.overview().await
-                && request.misses_restore(view.value.restores.last().map(|it| it.stamp)) =>
+        Err(ref error @ client::Error::Unknown { ref signed, .. })
+            if ledger.was_restored_since(&signed.command).await == Ok(true) =>
         {
             let advice = "It can no longer run, but may have run before. Check the account before you save another";
             let message = format!("{name} has been restored since this was saved. {advice}");
@@ -204,9 +203,7 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
 async fn is_closed_to(ledger: &client::Ledger, command: &Command) -> bool {
     command.action.while_closed() == WhileClosed::Never
         && ledger.reopening().await.is_ok_and(|it| it.value.is_some())
-        && ledger.overview().await.is_ok_and(|it| {
-            !command.request.misses_restore(it.value.restores.last().map(|it| it.stamp))
-        })
+        && ledger.was_restored_since(command).await == Ok(false)
 }
 
 fn bad(file: &Path, cause: impl std::fmt::Display) -> Failure {
