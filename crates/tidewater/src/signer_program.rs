@@ -20,6 +20,8 @@ use crate::failure::Outcome;
 const PUBLIC_TIME_MAX: Span = Span::seconds(30);
 /// The longest answer has 128 digits.
 const ANSWER_BYTES_MAX: u64 = 4_096;
+/// How long the output of a program that has ended is read.
+const DRAIN_TIME: Duration = Duration::from_millis(200);
 
 pub struct SignerProgram {
     path: PathBuf,
@@ -68,10 +70,18 @@ async fn ask<T: FromStr>(path: &Path, verb: &str, input: &[u8]) -> Result<T, Str
     let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
     // A program that refuses may never read.
     let write = async move { _ = stdin.write_all(input).await };
-    let mut answer = vec![];
-    let read = async { stdout.take(ANSWER_BYTES_MAX).read_to_end(&mut answer).await };
-    tokio::join!(write, read).1.map_err(broken)?;
-    let status = child.wait().await.map_err(broken)?;
+    let (mut stdout, mut answer) = (stdout.take(ANSWER_BYTES_MAX), vec![]);
+    let read = tokio::select! {
+        ((), read) = async { tokio::join!(write, stdout.read_to_end(&mut answer)) } => Some(read),
+        _ = child.wait() => None,
+    };
+    // An agent that it leaves running may hold the pipe open.
+    let read = match read {
+        Some(read) => read,
+        None => timeout(DRAIN_TIME, stdout.read_to_end(&mut answer)).await.unwrap_or(Ok(0)),
+    };
+    drop(stdout);
+    let status = read.and(child.wait().await).map_err(broken)?;
     if !status.success() {
         return Err(format!("{call} ended with {status}"));
     }

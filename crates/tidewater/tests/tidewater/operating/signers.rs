@@ -66,7 +66,14 @@ async fn a_program_signs_for_an_issuer_an_owner_and_operators_and_a_bad_one_send
     }
     assert_eq!(shell.text("keys show --signer ./owner").await, key.to_string());
     shell.text(&format!("mint SALT 100 --to {key} --signer ./issuer")).await;
-    shell.text("lock SALT 40 --life 24h --signer ./owner").await;
+    // The agent that this one leaves running keeps its output open until the test is over.
+    install_signer(
+        shell,
+        "lingering",
+        key,
+        "./owner sign; (while [ -e $0 ]; do sleep 1; done) 2>&- & true",
+    );
+    shell.text("lock SALT 40 --life 24h --signer ./lingering").await;
 
     install_openssl(shell, "wrong", key, &issuer);
     install_signer(shell, "refusing", key, "exit 3");
@@ -113,6 +120,18 @@ async fn a_key_on_softhsm_withdraws() {
     let said = attempt(&rig.shell, &format!("{exports}\nPKCS11_PIN=0000 {withdraw}"), &to).await;
     assert!(said.unwrap_err().contains("[signer_failed]"));
     assert_eq!(unpaid(&rig).await, Amount::whole(250));
+
+    // The same steps for a second key, and for other accounts on tokens of their own.
+    let second = "pkcs11-tool --module $PKCS11_MODULE --pin $PKCS11_PIN --keypairgen --key-type EC:edwards25519 --id 02";
+    run(&rig.shell, &format!("{exports}\n{second}"), &[]).await;
+    let (_, steps) = making.split_once('\n').unwrap();
+    for desk in 0..3 {
+        run(&rig.shell, &steps.replace("TOKEN=fund", &format!("TOKEN=desk-{desk}")), &[]).await;
+    }
+    let said = attempt(&rig.shell, &format!("{exports}\nPKCS11_TOKEN= {withdraw}"), &to).await;
+    assert!(said.unwrap_err().contains("4 match now"));
+    run(&rig.shell, &format!("{exports}\n{withdraw}"), &to).await;
+    assert_eq!(unpaid(&rig).await, Amount::whole(500));
     rig.finish().await;
 }
 
