@@ -43,12 +43,16 @@ class ScriptedGateway:
         application = web.Application()
         application.router.add_get("/v1/listings", self.list_markets)
         application.router.add_get("/v1/ledgers/0/clock", self.tell_time)
+        application.router.add_get("/v1/ledgers/0/versions", self.tell_version)
         application.router.add_get("/v1/accounts/{rest:.*}", self.read)
         application.router.add_get("/v1/feeds", self.serve_socket)
         self.server = TestServer(application)
 
     async def list_markets(self, _):
         return web.json_response(self.listings)
+
+    async def tell_version(self, _):
+        return web.json_response({"at": {"term": 1, "stamp": 1}, "value": {"active": 7}})
 
     async def tell_time(self, _):
         if self.script.get("clock") == "slow":

@@ -122,6 +122,8 @@ def start(tls=None):
         "/v1/ledgers/0/clock": clock(0),
         "/v1/ledgers/1/clock": clock(0),
         "/v1/ledgers/0/versions": {"at": {"term": 1, "stamp": 10**15}, "value": {"active": 4}},
+        "/v1/ledgers/1/versions": {"at": {"term": 1, "stamp": 10**15}, "value": {"active": 4}},
+        "/v1/ledgers/0/ledger": {"value": {"restores": []}},
         "/v1/commands": {"done": {"type": "accepted"}},
         "/v1/feeds": (404, {}, b""),
         "/v1/revoke": (404, {}, b""),

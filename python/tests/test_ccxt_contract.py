@@ -133,7 +133,7 @@ def test_a_gateways_report_cannot_change_the_result_of_an_edit(make, gateway, fi
     gateway.answers[ACCOUNT + "/orders/7"] = report(7, 0) | lie
     order = call("edit_order", "7", BTC, "limit", "buy", 1, 99)
     assert [order[it] for it in ("id", "status", "price", "remaining")] == ["7", "open", 99, 1]
-    assert order["filled"] == (None if lie else 0)
+    assert order["filled"] == 0
 
 
 def test_an_order_of_another_symbol_is_neither_cancelled_nor_fetched(make, gateway):

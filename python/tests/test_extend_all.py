@@ -36,6 +36,7 @@ def test_a_later_call_follows_every_extension(gateway):
 
 def test_extensions_on_a_slow_ledger_hold_up_no_call_on_another(gateway):
     may_answer, clock = threading.Event(), gateway.answers["/v1/ledgers/1/clock"]
+    gateway.answers["/v1/ledgers/2/versions"] = gateway.answers["/v1/ledgers/1/versions"]
     gateway.answers["/v1/ledgers/2/clock"] = lambda: may_answer.wait() and clock()
 
     async def story(client):

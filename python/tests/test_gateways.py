@@ -287,7 +287,7 @@ def test_a_refusal_on_a_ledger_that_the_venue_does_not_name_is_not_believed(gate
     gateway.answers["/v1/commands"] = {"error": {"code": "funds_short"}, "block": 7}
     client = Client(gateway.url, KEY, deployment=file, patience=0)
     with client, pytest.raises(OutcomeUnknown, match="the venue has no ledger 2"):
-        client.top_up("2-1", 1)
+        client.execute(2, {"type": "approve_keeper", "asset": 0, "terms": None})
 
 
 @pytest.mark.parametrize(

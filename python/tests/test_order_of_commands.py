@@ -52,7 +52,17 @@ async def client_of(file, *scripts, **options):
     async def name_replicas(request):
         return web.json_response(signer.evidence(0, await request.json()))
 
+    async def read(request):
+        versions = {"at": {"term": 1, "stamp": 1}, "value": {"active": 7}}
+        is_signed = request.method == "POST"
+        return web.json_response(
+            signer.read(0, await request.json(), versions) if is_signed else versions
+        )
+
     application = web.Application()
+    application.add_routes(
+        [web.get("/v1/ledgers/0/versions", read), web.post("/v1/ledgers/0/read", read)]
+    )
     application.router.add_post("/v1/ledgers/0/replicas", name_replicas)
     application.add_routes([web.get("/v1/feeds", serve), web.get("/v1/ledgers/0/clock", tell_time)])
     async with TestServer(application) as server, asyncio.timeout(120):

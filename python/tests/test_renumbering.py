@@ -71,16 +71,15 @@ def test_a_number_means_what_the_file_says_even_to_a_new_client(gateway, file):
         assert gateway.commands == []
 
 
-def test_the_listings_are_read_again_after_a_restore_but_not_after_an_election(gateway, settings):
+def test_the_listings_are_read_again_only_in_a_new_term(gateway, settings):
     list_later(gateway, "DOGE")
     at = gateway.answers["/v1/listings"]["at"] = {"term": 1}
     gateway.answers[SMALL_READ] = {"at": at, "value": {}}
     with Client(gateway.url, KEY) as client:
-        for term in (1, 1, 2):
-            at["term"] = term
+        for _ in range(3):
             client.order(orders.place(1, "buy", 1, 1))
         assert gateway.asked.count("/v1/listings") == 1
-        at["term"] = 1_000_001
+        at["term"] = 2  # Two restores of one backup can have terms this close.
         list_later(gateway, "PEPE")
         with pytest.raises(Refused, match="market 1 is now PEPE"):
             client.order(orders.place(1, "buy", 1, 1))

@@ -122,6 +122,14 @@ def test_a_successor_is_believed_and_then_the_replica_that_it_replaced_is_not(
             client.margin()
 
 
+def test_a_replacement_that_never_ran_is_forgotten_after_its_inquiry(gateway, client):
+    in_service(gateway, REPLICAS[0], REPLICAS, seats(REPLICAS), replacements(OPERATORS[:3])[:1])
+    with pytest.raises(Unreachable, match="not in service"):
+        client.margin()
+    in_service(gateway, REPLICAS[0], REPLICAS, seats(REPLICAS))
+    assert client.margin().free == 7
+
+
 def test_a_replaced_replica_is_believed_for_five_minutes_at_most(gateway, client, monkeypatch):
     assert client.margin().free == 7
     in_service(gateway, REPLICAS[0], REPLICAS[1:], seats([NEW[0], *REPLICAS[1:]], [1, 0, 0, 0, 0]))

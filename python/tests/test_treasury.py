@@ -10,6 +10,7 @@ import pytest
 
 from conftest import PROGRAM, Cluster, eventually, patiently
 from tidewater import Client, Refused, SecretKey, orders
+from tidewater.reads import Reads
 
 
 def buy_ten(cluster: Cluster, client: Client) -> None:
@@ -155,3 +156,19 @@ def test_an_unknown_kind_of_order_is_named_and_a_cap_is_a_number(cluster: Cluste
     with pytest.raises(ValueError, match="no kind 'fill_or_kill'; choose from limit"):
         orders.place(0, "buy", 1, 100, kind="fill_or_kill")  # type: ignore[arg-type]
     assert isinstance(cluster.client().market("BTC").open_interest_cap, Decimal)
+
+
+@pytest.mark.parametrize(
+    ("ledger", "kind"), [(0, "unacknowledged"), (1, "unacknowledged"), (1, "ledger")]
+)
+def test_a_ledger_has_an_error_if_any_of_its_reads_is_withheld(cluster, monkeypatch, ledger, kind):
+    key, _ = cluster.trader(free=7)
+    client, once = cluster.client(key, deployment=cluster.fingerprint()), Reads.once
+
+    async def withholding(self, url, id, query, *more):
+        if (id, query["type"]) == (ledger, kind) and query.get("peer") != 2:
+            raise Refused({"code": "malformed"})
+        return await once(self, url, id, query, *more)
+
+    monkeypatch.setattr(Reads, "once", withholding)
+    assert "malformed" in client.collateral().ledgers[ledger].error

@@ -39,17 +39,14 @@ class Call:
         """Waits until the calls before it have left the line.
 
         Those that are still reading when half of this one's time has gone lose their places, so
-        that a slow read cannot keep a cancel from running.
+        that a slow read cannot keep a cancel from running. An order that opens risk drops none.
         """
         assert self.line is not None
         await self.line.turn(self, (expires - uptime()) / 2)
 
 
 class Releases(Call):
-    """A call that releases many liens. That touches no order, so a cancel may pass it.
-
-    An order that opens risk waits for it, and cannot take its place.
-    """
+    """A call that releases many liens. That touches no order, so a cancel may pass it."""
 
 
 class Step(Call):
@@ -92,7 +89,9 @@ class _Line:
         if number is not None and call not in self._due():
             loop = asyncio.get_running_loop()
             turn = self._turns[call] = loop.create_future()
-            timers = [loop.call_later(patience, self._drop_readers_before, number, call)]
+            timers = []
+            if not call.opens_risk:
+                timers.append(loop.call_later(patience, self._drop_readers_before, number))
             if call.only_cancels:
                 timers.append(loop.call_later(patience * CANCELS_SHARE, self._clear_way, call))
             try:
@@ -123,10 +122,9 @@ class _Line:
         for it in others if all(it.opens_risk for it in others) else releases:
             self.leave(it)
 
-    def _drop_readers_before(self, number: int, call: Call) -> None:
+    def _drop_readers_before(self, number: int) -> None:
         for it in list(itertools.takewhile(lambda it: self._reading[it] < number, self._reading)):
-            if not (call.opens_risk and isinstance(it, Releases)):
-                self.leave(it)
+            self.leave(it)
 
 
 class CallOrder:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 
 from nacl.exceptions import CryptoError
@@ -28,14 +28,6 @@ _NO_PROOF = (TidewaterError, TimeoutError, CryptoError, LookupError, TypeError, 
 class Reading:
     stamp: int
     taken: float
-    term: int | None = None
-    """The ledger's term under a replica's signature, if its clock is ahead of this machine's."""
-
-    def named_in(self, request: str) -> str:
-        """The same id, which the ledger refuses after any later restore."""
-        if self.term is None:
-            return request
-        return f"{request[:16]}{b'term'.hex()}{min(self.term, 2**32 - 1):08x}"
 
     def stamp_at(self, moment: float) -> int:
         """The ledger's clock at a `uptime()` of this machine's."""
@@ -63,8 +55,11 @@ class Clocks:
             reading = self._readings.get(ledger)
             return reading is None or uptime() - reading.taken > KEPT_SECONDS
 
-        await self._shared.refresh(ledger, is_stale, partial(self._read, ledger))
-        return self._readings[ledger]
+        while True:
+            await self._shared.refresh(ledger, is_stale, partial(self._read, ledger))
+            # Another call's answer may have had it forgotten already.
+            if reading := self._readings.get(ledger):
+                return reading
 
     def most_left(self, deadline: int, expires: float) -> float:
         """Seconds until a `deadline` has passed, which by the gateway's clock `expires` at that
@@ -76,7 +71,7 @@ class Clocks:
 
     def forget(self) -> None:
         self._readings.clear()
-        self._proven = {ledger: it for ledger, it in self._proven.items() if it.term is None}
+        self._proven.clear()
 
     async def _read(self, ledger: int) -> None:
         path = f"/v1/ledgers/{ledger}/clock"
@@ -85,18 +80,17 @@ class Clocks:
             stamp = await self._transport.json(path, "now", lambda it: unsigned(it["now"]))
             if time_asleep() - slept < SLEEP_SECONDS_MIN:
                 break
-        reading = Reading(stamp, uptime())
-        self._readings[ledger] = replace(reading, term=await self._check(ledger, reading))
+        await self._check(ledger, reading := Reading(stamp, uptime()))
+        self._readings[ledger] = reading
 
-    async def _check(self, ledger: int, reading: Reading) -> int | None:
+    async def _check(self, ledger: int, reading: Reading) -> None:
         """With a late deadline, a gateway could hold a command until a time that suits it.
 
-        A ledger's stamps never fall, so one whose clocks were once ahead stays ahead. Returns the
-        term that was signed with such a clock.
+        A ledger's stamps never fall, so one whose clocks were once ahead stays ahead.
         """
         ahead = reading.stamp - time.time_ns() // 1_000
         if self._skew_max is None or ahead <= self._skew_max:
-            return None
+            return
         untried, least = iter(self._signed_stamps), reading.stamp - self._skew_max
         while not (it := self._proven.get(ledger)) or it.stamp_at(reading.taken) < least:
             if (source := next(untried, None)) is None:
@@ -107,12 +101,11 @@ class Clocks:
                 )
             with suppress(*_NO_PROOF):
                 self._proven[ledger] = await asyncio.wait_for(source(ledger), ANSWER_SECONDS)
-        return it.term
 
 
 async def _signed_stamp(reads: Reads, ledger: int) -> Reading:
     def reading(answer: Json) -> Reading:
-        return Reading(unsigned(answer["at"]["stamp"]), uptime(), unsigned(answer["at"]["term"]))
+        return Reading(unsigned(answer["at"]["stamp"]), uptime())
 
     return await reads.signed(ledger, {"type": "versions"}, reading)
 

@@ -11,13 +11,13 @@ from contextlib import suppress
 from copy import deepcopy
 from functools import partial
 
-from .actions import only_cancels, opens_risk
+from .actions import check_destination, only_cancels, opens_risk
 from .barriers import Barriers, new_request
 from .calls import Call, CallOrder
 from .clocks import Clocks
 from .directory import Directory
 from .encoding import EncodedCommand, signing_bytes
-from .errors import OutcomeUnknown, Refused, Unreachable, unsent
+from .errors import OutcomeUnknown, Refused, TidewaterError, unsent
 from .loops import PerLoop
 from .outbox import NotResent, Outbox
 from .outcomes import Outcomes, may_run
@@ -28,6 +28,7 @@ from .saved import saved_fields
 from .signers import OutsideSigner, Signer
 from .sockets import Sockets
 from .sub_accounts import is_parent, on_behalf_of
+from .timelines import Timelines
 from .transport import ATTEMPT_SECONDS, Transport
 from .trust import Trust
 from .uptime import uptime
@@ -37,6 +38,8 @@ REPORT_LIFE_MAX = microseconds("2s")
 """A report that has waited longer would replace a newer one, and version 3 would call it new."""
 LONG_TRADE_INSTRUCTIONS = 20
 """One such trade is signed in each turn of the loop, so that the earlier ones leave meanwhile."""
+AFTER_A_RESTORE = ("outcome_forgotten", "deadline_passed", "not_activated")
+"""What a command may get if it names an earlier timeline."""
 FOR_NO_ACCOUNT = ("mint", "attest", "endorse", *REPORT_TYPES)
 
 
@@ -54,7 +57,7 @@ class Commands:
         deadline: int,
         order_deadline: int,
     ) -> None:
-        self._reads = reads
+        self._timelines = Timelines(reads)
         self._trust, self._outcomes = trust, Outcomes(transport, trust, reads)
         self.reports = Reports(reads, directory)
         self.order = CallOrder()
@@ -80,7 +83,8 @@ class Commands:
             action = on_behalf_of(self.child, action)
         elif self._key:
             self._check_account(action)
-        fields = await saved_fields(self._reads, ledger, action := deepcopy(action), life)
+        check_destination(action)
+        fields = await saved_fields(self._timelines, ledger, action := deepcopy(action), life)
         await self._directory.check_action(ledger, action)
         header = {
             "deployment": await self._trust.deployment_id(),
@@ -100,6 +104,8 @@ class Commands:
             self._check_account(action)
         if is_plain_report := action.get("type") == "report":
             action = await self.reports.checked(ledger, action)
+        check_destination(action)
+        self._timelines.prepare(ledger, action)
         await self._directory.check_action(ledger, action)
         deployment, clock = await self._trust.deployment_id(), await self._clocks.of(ledger)
         deadline = clock.stamp_at(called) + self._life_of(action)
@@ -107,7 +113,7 @@ class Commands:
             "deployment": deployment,
             "ledger": ledger,
             "signer": self._key.public,
-            "request": clock.named_in(new_request(number)),
+            "request": await self._timelines.named_in(new_request(number), ledger, action),
             "deadline": deadline,
             "action": action,
         }
@@ -148,61 +154,68 @@ class Commands:
         await call.turn(call.began + self._deadline / 1e6)
 
     async def resend(self, signed: Json) -> Json:
+        """An earlier copy may have run, so even a failure to send this one settles nothing."""
         with self.order.place(ledger := signed["command"]["ledger"]) as call:
             waits_until = call.began + self._deadline / 1e6
-            await self.order.route(call, ledger, waits_until)
-            await self._trust.file()
-            await call.turn(waits_until)
+            try:
+                await self.order.route(call, ledger, waits_until)
+                await self._trust.file()
+                await call.turn(waits_until)
+            except TidewaterError as error:
+                raise OutcomeUnknown(_plain(signed), error) from error
         return await self._settle(signed, None)
 
     async def _settle(self, signed: Json, expires: float | None, number: int | None = None) -> Json:
         """`expires` is the `uptime()` of a new command's deadline. A resend has none."""
         try:
-            answer, turned_away = await self._send(signed, expires, number)
-            if isinstance(answer, Refused):
-                raise turned_away if turned_away and answer.code == "deadline_passed" else answer
-            if signed["command"]["action"]["type"] == "timed_report":
-                warn_of_skipped(answer)
-            return answer
-        except Unreachable as error:
+            answer = await self._send(signed, expires, number)
+        except Exception as error:
             raise OutcomeUnknown(_plain(signed), error) from error
-        except Refused as refusal:
-            if refusal.code.startswith("deadline"):
+        if isinstance(answer, Refused):
+            if answer.code.startswith("deadline"):
                 self._clocks.forget()
-            if may_run(refusal):
-                raise OutcomeUnknown(_plain(signed), refusal) from refusal
-            raise
+            if answer.code in AFTER_A_RESTORE:
+                self._timelines.forget(signed["command"]["ledger"])
+            if may_run(answer):
+                raise OutcomeUnknown(_plain(signed), answer) from answer
+            raise answer
+        if signed["command"]["action"]["type"] == "timed_report":
+            warn_of_skipped(answer)
+        return answer
 
-    async def _send(
-        self, signed: Json, expires: float | None, number: int | None
-    ) -> tuple[Answer, Refused | None]:
-        """The answer, and why every copy was turned away, if each was."""
+    async def _send(self, signed: Json, expires: float | None, number: int | None) -> Answer:
+        """Only what this returns is an answer. What it raises may be the refusal of some read."""
         command, is_trusted = signed["command"], self._trust.trusts_gateway
         gives_up = uptime() + self._transport.patience + ATTEMPT_SECONDS
         self._outcomes.prepare(command["ledger"])
         barriers = self._barriers.get()
+        # Why every copy was turned away says more than that the command then expired.
         turned_away: Refused | None
         try:
             outbox, life = self._outboxes.get()[command["ledger"]], self._life_of(command["action"])
             with barriers.sparing(command["action"], number):
                 said = await outbox.send(signed, expires, life / 1e6)
+        except Refused as never_sent:
+            return never_sent
+        except NotResent as dropped:
+            if (was_shed := dropped.was_shed) and is_trusted:
+                return _shed()
+            turned_away = _shed() if was_shed else None
+        else:
             claim = None if is_trusted or said.envelope else said.answer
             # A copy of a command that is too new could run after an activation.
             if not isinstance(claim, Refused) or claim.code != "not_activated":
-                return await self._outcomes.confirm(signed, said), None
+                return await self._outcomes.confirm(signed, said)
             was_shed, turned_away = False, Refused(claim.details)
-        except NotResent as dropped:
-            if (was_shed := dropped.was_shed) and is_trusted:
-                raise _shed() from None
-            turned_away = _shed() if was_shed else None
         # A gateway still has the bytes, so only the ledger can say that they will never run.
         # An outside signer is never asked for a barrier, since its user did not call for one.
         key = None if isinstance(self._key, OutsideSigner) else self._key
         bar = partial(barriers.bar, command, number, key) if key and number is not None else None
         answer = await self._outcomes.watch(command, was_shed, bar, expires or 0.0, gives_up)
         if answer is None:
-            raise _shed()
-        return answer, turned_away
+            return _shed()
+        is_late = isinstance(answer, Refused) and answer.code == "deadline_passed"
+        return turned_away if turned_away and is_late else answer
 
     def _life_of(self, action: Json) -> int:
         if action.get("type") in REPORT_TYPES:

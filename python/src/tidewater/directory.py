@@ -19,8 +19,6 @@ ANSWER_SECONDS = 3.0
 """How long to wait for a ledger when another can answer in its place."""
 KEPT_SECONDS = 1.0
 """How long an id from after the founding is believed. A restore and a new listing take longer."""
-ELECTIONS_MAX = 1_000
-"""Only a restore changes what an id names, and it skips a thousand times as many terms as this."""
 SMALL_READ = {"type": "margin", "account": "0" * 64}
 
 
@@ -180,11 +178,11 @@ class Directory:
         return self._names[ledger][1]
 
     async def _confirm_listings(self) -> None:
-        """They are long, so they are read again only if a small read's term shows a restore."""
+        """They are long, and only a restore changes them. It changes a small read's term too."""
         if self._listed_in is not None:
             asked = uptime()
             term = await self._reads.whole(VENUE, SMALL_READ, _term_of)
-            if 0 <= term - self._listed_in < ELECTIONS_MAX:
+            if term == self._listed_in:
                 self._names[0], self._renewed_at = (asked, self._names[0][1]), asked
                 return
         await self.listings()

@@ -86,7 +86,7 @@ class OutcomeUnknown(TidewaterError):
     runs_until = 0.0
     """The `time.monotonic()` of its deadline, if this call signed it."""
 
-    def __init__(self, signed: Json, cause: TidewaterError) -> None:
+    def __init__(self, signed: Json, cause: Exception) -> None:
         self.signed = signed
         super().__init__(f"request {signed['command']['request']} may or may not have run: {cause}")
 

@@ -9,7 +9,7 @@ from .actions import has_orders, opens_risk
 from .answers import signer_of
 from .calls import VENUE
 from .encoding import command_id_bytes, revoked_bytes
-from .errors import Refused
+from .errors import FalseAnswer, Refused
 from .loops import PerLoop
 from .reads import Reads
 from .transport import NO_ANSWER, Transport, read_json
@@ -40,7 +40,7 @@ class Lists:
         if command["ledger"] != VENUE or not has_orders(action := command["action"]):
             return False
         if not (opens_risk(action) or self._has_sessions):
-            with suppress(Refused, *NO_ANSWER, LookupError, TypeError):
+            with suppress(FalseAnswer, Refused, *NO_ANSWER, LookupError, TypeError):
                 read = await self._reads.once(self._transport.url, VENUE, {"type": "versions"})
                 self._has_sessions = read["value"]["active"] >= SESSIONS_SINCE
         return opens_risk(action) or self._has_sessions

@@ -1,13 +1,11 @@
 """State that belongs to one event loop."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Hashable
-from typing import Generic, TypeVar
+from collections.abc import Callable, Coroutine, Hashable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Generic, TypeVar
 
 Value = TypeVar("Value")
-
-SHARED_READ_SECONDS = 1.0
-"""How long a call waits for another's read. After that it reads too, with its own patience."""
 
 
 class PerLoop(Generic[Value]):
@@ -26,25 +24,40 @@ class PerLoop(Generic[Value]):
         return self._values.get(asyncio.get_running_loop())
 
 
+Read = Callable[[], Coroutine[Any, Any, object]]
+
+
 class SharedReads:
-    """Has a burst of calls that need the same stale value make one request between them."""
+    """Reads that many calls need. Each runs in a task of its own, which no caller can end."""
 
     def __init__(self) -> None:
-        self._under_way = PerLoop(dict[Hashable, asyncio.Future[None]])
+        self._tasks = PerLoop(dict[Hashable, asyncio.Task[object]])
 
-    async def refresh(
-        self, name: Hashable, is_stale: Callable[[], bool], read: Callable[[], Awaitable[object]]
-    ) -> None:
-        under_way = self._under_way.get()
-        if is_stale() and name in under_way:
-            await asyncio.wait([under_way[name]], timeout=SHARED_READ_SECONDS)
-        if not is_stale():
-            return
-        ended = asyncio.get_running_loop().create_future()
-        under_way.setdefault(name, ended)
-        try:
-            await read()
-        finally:
-            ended.set_result(None)
-            if under_way.get(name) is ended:
-                del under_way[name]
+    def begin(self, name: Hashable, read: Read) -> bool:
+        """Returns whether it did, which it does not while one is under way."""
+        tasks = self._tasks.get()
+        if name in tasks and not tasks[name].done():
+            return False
+        tasks[name] = asyncio.create_task(read())
+        # Its callers may all have gone, and a failure that nobody takes would be logged.
+        tasks[name].add_done_callback(lambda it: it.cancelled() or it.exception())
+        return True
+
+    async def refresh(self, name: Hashable, is_stale: Callable[[], bool], read: Read) -> None:
+        """A read from before this call may be too old or about to give up. The next one counts."""
+        for is_last in (False, True):
+            if not is_stale():
+                return
+            is_last |= self.begin(name, read)
+            await asyncio.wait([task := self._tasks.get()[name]])
+            if is_last:
+                task.result()
+                return
+
+
+async def on_new_thread(work: Callable[[], Value]) -> Value:
+    """In a shared pool, a cancel would wait for whatever slow or hung work had filled it."""
+    pool = ThreadPoolExecutor(1)
+    running = asyncio.get_running_loop().run_in_executor(pool, work)
+    pool.shutdown(wait=False)
+    return await running

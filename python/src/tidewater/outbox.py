@@ -208,7 +208,7 @@ class _Round:
         is_first, headers = copy.were_others_shed, SIGNED_RESULT if self._signed_results else None
         try:
             await self._transport.once(
-                self.url, "/v1/commands", read, command.signed, is_first, seconds, headers
+                self.url, "/v1/commands", read, json.loads(command.text), is_first, seconds, headers
             )
         except Refused as refusal:
             copy.refuse(refusal)
@@ -218,6 +218,8 @@ class _Round:
             copy.never_left(error)
         except NO_ANSWER as error:
             copy.error = error
+        except Exception as error:
+            command.fail(error)
         self._end(copy)
 
     async def stream(
@@ -304,6 +306,13 @@ class Outbox:
         return command.answer
 
     async def _send_all(self) -> None:
+        try:
+            await self._send_rounds()
+        except Exception as error:
+            while self._waiting:
+                self._waiting.popleft().fail(Unreachable(f"it could not be sent: {error!r}"))
+
+    async def _send_rounds(self) -> None:
         transport, waits, url = self._transport, pauses(), self._gateway()
         while first := self._first():
             self._urgent.clear()

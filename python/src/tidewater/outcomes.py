@@ -10,6 +10,7 @@ import json
 from collections.abc import Awaitable, Callable
 
 import aiohttp
+from pydantic_core import to_jsonable_python
 
 from .actions import is_inadmissible
 from .answers import signer_of, signer_of_result
@@ -122,7 +123,7 @@ class Outcomes:
 
         try:
             return await self._transport.once(
-                url, "/v1/commands", read, signed, headers=SIGNED_RESULT
+                url, "/v1/commands", read, to_jsonable_python(signed), headers=SIGNED_RESULT
             )
         except Refused:
             return None

@@ -105,6 +105,8 @@ class Replicas:
         with reading_answer():
             listed, known = list(map(Holder.of, info["replica"])), self._confirmed.get(ledger)
             seats = list(known.seats if known and known.listed == listed else listed)
+            # A mandate may never have run, so only what three replicas name outlasts this inquiry.
+            kept = list(seats)
             given = evidence.get("mandates", ()), file.id.lower(), ledger, info["operators"]
             for seat, replica in mandates.holders(*given):
                 if seat < len(seats) and Holder.of(replica).generation > seats[seat].generation:
@@ -120,12 +122,12 @@ class Replicas:
             believed = []
             for (seat, holder), count in votes.items():
                 if count >= mandates.QUORUM and holder.generation >= seats[seat].generation:
-                    seats[seat] = holder
+                    kept[seat] = holder
                     believed.append(holder.identity)
         if not believed:
             raise Unreachable(f"no three known replicas of ledger {ledger} say who is in service")
         if not known or known.asked < asked:
-            self._confirmed[ledger] = _Confirmed(asked, listed, seats, believed)
+            self._confirmed[ledger] = _Confirmed(asked, listed, kept, believed)
 
 
 def unsigned(refusal: Refused) -> Unreachable:

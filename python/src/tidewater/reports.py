@@ -8,8 +8,9 @@ from . import encoding
 from .directory import Directory
 from .errors import PriceSkipped, Refused
 from .reads import Reads
+from .timelines import version_at
 from .uptime import uptime
-from .values import Json, Number, decimal_text, unsigned
+from .values import Json, Number, decimal_text
 
 REPORT_TYPES = ("report", "timed_report")
 TIMED_SINCE = 4
@@ -50,7 +51,7 @@ class Reports:
     async def timed(self, command: Json, called: float) -> Json:
         """The command for a plain report whose prices the user had when it `called`."""
         query = {"type": "versions"}
-        version, term, stamp = await self._reads.whole(command["ledger"], query, _version_at)
+        version, term, stamp = await self._reads.whole(command["ledger"], query, version_at)
         action = command["action"]
         if version >= TIMED_SINCE:
             # The prices are no newer for having waited for this block.
@@ -60,10 +61,6 @@ class Reports:
             action = action | {"type": "timed_report", "echo": echo, "clock": clock}
         request = UPGRADED_MARK + command["request"][len(UPGRADED_MARK) :]
         return command | {"request": request, "action": action}
-
-
-def _version_at(read: Json) -> list[int]:
-    return list(map(unsigned, (read["value"]["active"], read["at"]["term"], read["at"]["stamp"])))
 
 
 def skipped_in(done: Json) -> list[str]:

@@ -8,6 +8,7 @@ from .answers import verifies
 from .encoding import signing_bytes
 from .errors import SignerFailed
 from .keys import SecretKey, usable_key
+from .loops import on_new_thread
 from .values import Json
 
 
@@ -39,7 +40,9 @@ class OutsideSigner:
 
     async def _ask(self, message: bytes) -> bytes:
         is_async = inspect.iscoroutinefunction(self._sign)
-        answer = self._sign(message) if is_async else await asyncio.to_thread(self._sign, message)
+        answer = (
+            self._sign(message) if is_async else await on_new_thread(lambda: self._sign(message))
+        )
         signature: bytes = await answer if inspect.isawaitable(answer) else answer
         return signature
 

@@ -98,8 +98,14 @@ class _Survey:
                 whole["keepers"] += holdings["keepers"]
         whole["account"] = self.owner
         whole["margin"] = account.value["margin"] if isinstance(account.value, dict) else None
+        # Without any one of a ledger's reads, what is in flight would be left out or counted twice.
+        parts = {id: [it.holdings, it.overview, it.locks] for id, it in homes.items()}
+        parts[VENUE] = [account, *(it.payouts for it in homes.values())]
+        errors = {
+            id: next((it.error for it in each if it.error), None) for id, each in parts.items()
+        }
         whole["ledgers"] = [
-            {"ledger": id, "name": self.names[id], "at": it.at, "error": it.error}
+            {"ledger": id, "name": self.names[id], "at": it.at, "error": errors[id]}
             for id, it in readings.items()
         ]
         added = overview.value["added"] if isinstance(overview.value, dict) else None

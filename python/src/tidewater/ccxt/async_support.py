@@ -5,21 +5,19 @@ Threads run in any order, so a command takes its place at the client before its 
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 import ccxt.async_support
 
 from ..blocking import Client
 from ..calls import Call
+from ..loops import on_new_thread
 from ..values import Json
 from .base import CALLS, COMMANDS, description
 from .connection import Connection
 from .errors import translated
 from .exchange import Tidewater
-
-Value = TypeVar("Value")
 
 
 class AsyncCalls(ccxt.async_support.Exchange):  # type: ignore[misc]
@@ -60,14 +58,6 @@ class BlockingCopy(Tidewater):
 
     def __del__(self) -> None:
         """The connection is the source's to close."""
-
-
-async def on_new_thread(work: Callable[[], Value]) -> Value:
-    """In a shared pool, an order or a cancel would wait for whatever reads had filled it."""
-    pool = ThreadPoolExecutor(1)
-    running = asyncio.get_running_loop().run_in_executor(pool, work)
-    pool.shutdown(wait=False)
-    return await running
 
 
 async def _run(exchange: AsyncCalls, blocking: BlockingCopy, work: Callable[[], Any]) -> Any:

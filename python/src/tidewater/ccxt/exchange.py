@@ -3,9 +3,8 @@
 import heapq
 import sys
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
 from decimal import Decimal
-from functools import cache, partial
+from functools import cache
 from itertools import chain
 from operator import attrgetter
 from typing import Any
@@ -15,7 +14,6 @@ import ccxt
 from .. import events, models, orders
 from ..blocking import Client
 from ..calls import Call
-from ..errors import TidewaterError
 from ..values import Json
 from . import params as given
 from . import prices, structures
@@ -101,16 +99,18 @@ class Tidewater(MarketData):
     ) -> Json:
         call, client = self._call(), self._signer()
         instruction = self._placing(self._market_id, symbol, type, side, amount, price, params)
-        return self._placed(self._symbol_of, instruction, client.order(instruction, call=call))
+        return self._placed(symbol, instruction, client.order(instruction, call=call))
 
     @translated
     def create_orders(self, orders: list[Json], params: Json | None = None) -> list[Json]:
         """Up to 100 in one command. One that is refused has the status `rejected`."""
         given.refuse(params)
         call, client = self._call(), self._signer()
-        id_of, placed = cache(self._market_id), partial(self._placed, cache(self._symbol_of))
+        id_of, symbols = cache(self._market_id), [order["symbol"] for order in orders]
         instructions = [self._placing(id_of, **order) for order in orders]
-        return list(map(placed, instructions, client.trade(*instructions, call=call)))
+        return list(
+            map(self._placed, symbols, instructions, client.trade(*instructions, call=call))
+        )
 
     @translated
     def edit_order(
@@ -140,14 +140,8 @@ class Tidewater(MarketData):
         )
         result = client.order(instruction, call=call)
         edited = result.order or name.get("order") or old.id
-        # The edit has run, and any error would say that it had not.
-        with suppress(TidewaterError):
-            report = client.order_status(edited)
-            is_same = (report.id, report.order.market, report.order.side) == (edited, market, side)
-            if is_same and structures.shows_edit(report, instruction, result):
-                return self._reported(report)
-        fields = structures.edited_order(old, instruction, result) | {"id": str(edited)}
-        return self._order(self._in(market, fields))
+        fields = structures.edited_order(old, instruction, result)
+        return self._order(fields | {"id": str(edited), "symbol": self.symbol(symbol)})
 
     @translated
     def cancel_order(
@@ -380,13 +374,12 @@ class Tidewater(MarketData):
         if self._optional_id(symbol) not in (None, order.market):
             raise ccxt.BadRequest(f"tidewater has that order in another market than {symbol}")
 
-    def _placed(
-        self, symbol_of: Callable[[int], str], instruction: Json, result: models.Result
-    ) -> Json:
+    def _placed(self, symbol: str, instruction: Json, result: models.Result) -> Json:
+        """The order has run, so nothing is read: any error would say that it had not."""
         sent = instruction["order"]
         if result.open:
             self._connection.note(sent["market"], result.order, sent["client_id"])
-        return structures.placed_order(sent, result) | {"symbol": symbol_of(sent["market"])}
+        return structures.placed_order(sent, result) | {"symbol": self.symbol(symbol)}
 
     def _reported(self, report: models.OrderReport) -> Json:
         return self._in(report.order.market, structures.order(report))

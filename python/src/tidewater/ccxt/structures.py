@@ -207,31 +207,25 @@ def placed_order(sent: Json, result: models.Result) -> Json:
     return fields
 
 
-def shows_edit(report: models.OrderReport, edit: Json, result: models.Result) -> bool:
-    """Whether a gateway's `report` agrees with the signed `edit` and the venue's answer to it."""
-    order, is_open = report.order, report.status == "open"
-    shown = {"price": order.kind.price, "trigger": order.trigger and order.trigger.mark}
-    return (
-        is_open == bool(result.open)
-        and (not is_open or order.size - report.filled == result.open)
-        and report.filled >= result.filled
-        and all(edit[name] is None or Decimal(edit[name]) == it for name, it in shown.items())
-        and (edit["total"] is None or Decimal(edit["total"]) == order.size)
-    )
-
-
 def edited_order(old: models.OrderReport, edit: Json, result: models.Result) -> Json:
-    """What the venue's answer says of an edit. It does not count fills from before the edit."""
-    status = "canceled" if result.type == "cancelled" else "open" if result.open else None
+    """The `old` order, with what the venue's answer says of an edit. It has no cost and no fee."""
+    size, trigger = Decimal(edit["total"] or old.order.size), old.order.trigger
+    ended = "closed" if result.filled else "canceled"
+    price, level = (
+        edit["price"] or old.order.kind.price,
+        edit["trigger"] or trigger and trigger.mark,
+    )
     return {
         **info(result),
         **when(old.placed),
         "clientOrderId": old.order.client_id,
         "type": order_type(old.order),
         "side": old.order.side,
-        "price": edit["price"],
-        "triggerPrice": edit["trigger"],
-        "status": status,
+        "price": price and str(price),
+        "triggerPrice": level and str(level),
+        "status": "open" if result.open else ended,
+        "amount": str(size),
+        "filled": str(size - result.open if result.open else old.filled + result.filled),
         "remaining": str(result.open),
     }
 

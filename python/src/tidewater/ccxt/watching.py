@@ -9,10 +9,11 @@ import ccxt
 
 from .. import events, models
 from ..feeds import DEPTH_LEVELS, Snapshot, Update
+from ..loops import on_new_thread
 from ..values import Json
 from . import account_feeds, sources, structures
 from . import params as given
-from .async_support import AsyncCalls, BlockingCopy, on_new_thread
+from .async_support import AsyncCalls, BlockingCopy
 from .base import TIMEFRAMES, Item
 from .connection import settings_of
 from .errors import translated
