@@ -2,7 +2,8 @@
 
 import { useEffect, useRef, useState } from "preact/hooks";
 import { messageOf } from "../src/errors.js";
-import { type Keeper, decimal, microseconds, millionths } from "../src/index.js";
+import { type Keeper, type Key, decimal, microseconds, millionths } from "../src/index.js";
+import { subAccountOf } from "../src/sub-accounts.js";
 import { useDesk } from "./desk.js";
 import * as format from "./format.js";
 import { Field, Figures, shellWord } from "./parts.js";
@@ -20,6 +21,12 @@ export function AddMargin() {
       {isOpen && <Dialog onClose={() => setOpen(false)} />}
     </>
   );
+}
+
+function whyNoFunds(account: Key | undefined): string {
+  return account && subAccountOf(account)
+    ? "This sub-account has no free funds. Its parent can lock its own for it with `tidewater lock --sub`, or you can close part of a position."
+    : "The account has no free funds to lock. Close part of a position instead.";
 }
 
 function Dialog({ onClose }: { onClose: () => void }) {
@@ -79,18 +86,17 @@ function Dialog({ onClose }: { onClose: () => void }) {
       setMistake(messageOf(error));
     }
   };
+  const trouble =
+    account.trouble ??
+    collateral.trouble ??
+    collateral.value?.ledgers.find((it) => it.error)?.error;
   const name = from && assetName(from.asset);
   return (
     <dialog ref={dialog} aria-label={TITLE} onClose={onClose}>
       <form onSubmit={submit}>
         <h2>{TITLE}</h2>
-        {!from && (
-          <p>
-            {collateral.value
-              ? "The account has no free funds to lock. Close part of a position instead."
-              : "Loading…"}
-          </p>
-        )}
+        {trouble && <p class="note warn">Not current: {trouble}</p>}
+        {!from && !trouble && <p>{collateral.value ? whyNoFunds(session.account) : "Loading…"}</p>}
         {funds.length > 1 && (
           <select
             aria-label="Asset"

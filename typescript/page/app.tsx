@@ -63,8 +63,10 @@ export function App({ session }: { session: Session }) {
     <DeskContext.Provider value={desk}>
       <Header markets={markets} listed={listed} />
       <Setup />
-      <Alerts />
-      <LossesBanner onShow={showLosses} />
+      <div class="urgent">
+        <Alerts />
+        <LossesBanner onShow={showLosses} />
+      </div>
       <main>
         <Chart key={`chart ${market.id}`} market={market} />
         <Book market={market} onPick={(price) => setPicked({ market: market.id, price })} />

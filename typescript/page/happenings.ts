@@ -33,6 +33,9 @@ const WHY_CLOSED: Record<Exclude<Fill["kind"], "order">, string> = {
   delisting: "its market was delisted",
 };
 
+const WHY_OWN_DELEVERAGE =
+  "your account could not margin it, and neither the book nor the fund could take it";
+
 /** The changes that end an order without its trader's asking. */
 const WHY_ENDED: Partial<Record<OrderChange, string>> = {
   self_trade: "it would have traded with your own order",
@@ -115,7 +118,9 @@ export function happeningOf(event: Event, { marketOf, assetName }: Names): Happe
       const { kind, size, market, price, realised, fee } = event.fill;
       const trade = `${+size < 0 ? "Sold" : "Bought"} ${sized(size, market)} at ${format.price(price, marketOf(market))}`;
       if (kind === "order") return told("Order filled", `${trade}.`);
-      const text = `${trade}, because ${WHY_CLOSED[kind]}. That realised ${format.gain(realised)}.`;
+      const why =
+        kind === "deleverage" && !event.fill.maker ? WHY_OWN_DELEVERAGE : WHY_CLOSED[kind];
+      const text = `${trade}, because ${why}. That realised ${format.gain(realised)}.`;
       // The other side of a forced trade may be an ordinary order of this account's.
       return event.fill.maker && event.fill.order != null
         ? told("Order filled", `${trade}.`)

@@ -69,7 +69,13 @@ export function Alerts() {
   const [account, assets] = [desk.account.value, desk.listings.value?.assets];
   if (!account) return null;
   const claims = desk.collateral.value?.liens.flatMap((it) => it.claim ?? []) ?? [];
-  const expiring = claims.find((it) => it.stage === "expiring" && !withheldCredit(it, assets));
+  const expiring = desk.collateral.value?.liens.find(
+    ({ claim }) => claim?.stage === "expiring" && !withheldCredit(claim, assets),
+  );
+  const doubted = desk.listings.value?.markets.filter(
+    (it) => it.doubt && account.positions.some(({ market }) => market === it.market.id),
+  );
+  const { trouble } = desk.account;
   const unheard = claims.find((it) => withheldCredit(it, assets));
   const withheld = claims.reduce((sum, it) => sum + withheldCredit(it, assets), 0);
   const short = +account.margin.maintenance - +account.margin.equity;
@@ -79,17 +85,25 @@ export function Alerts() {
         <section
           role="alert"
           aria-label="Margin warning"
-          class={`banner urgent ${short > 0 ? "sell" : "warn"}`}
+          class={`banner ${short > 0 ? "sell" : "warn"}`}
         >
           <p>
-            {short <= 0
-              ? `Margin is low. The account is liquidated if it loses ${format.dollars(-short)} more.`
-              : withheld >= short
-                ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
-                : "Your equity is below maintenance margin. Add collateral, or the account is liquidated."}
+            {trouble
+              ? `Not current: ${trouble}. Margin was low when it was last read, and the account may have been liquidated since.`
+              : short <= 0
+                ? `Margin is low. The account is liquidated if it loses ${format.dollars(-short)} more.`
+                : withheld >= short
+                  ? "Equity is shown below maintenance margin. After a power cut of the venue, a lien shows no credit until its ledger answers, but still holds off liquidation."
+                  : "Your equity is below maintenance margin. Add collateral, or the account is liquidated."}
           </p>
           <AddMargin />
         </section>
+      )}
+      {!!doubted?.length && (
+        <p role="alert" class="banner warn">
+          The price of {doubted.map((it) => it.market.name).join(", ")} is in doubt. Your margin is
+          shown at the last mark, and may be far lower.
+        </p>
       )}
       {unheard && (
         <p role="alert" class="banner warn">
@@ -98,7 +112,7 @@ export function Alerts() {
       )}
       {expiring && (
         <p role="alert" class="banner warn">
-          Lien {expiring.lien} is expiring, and backs no new risk. Renew it, or positions that
+          Lien {expiring.id} is expiring, and backs no new risk. Renew it now, or positions that
           depend on it are closed.
         </p>
       )}

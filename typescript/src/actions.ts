@@ -2,6 +2,9 @@
 
 import type { Action, Done, Instruction, InstructionResult } from "./schema.js";
 
+const CANCELLING = ["cancel", "cancel_all", "cancel_group", "group_switch"];
+const REPORTS_AND_PROPOSALS = ["report", "timed_report", "operate", "propose"];
+
 function typeOf(action: Action): Action["type"] {
   if (action.type === "act_for") return typeOf(action.action);
   return "upkeep" in action ? action.upkeep.type : action.type;
@@ -21,6 +24,33 @@ export function opensRisk(action: Action): boolean {
 /** Whether it is a trade that does more than cancel. */
 export function hasOrders(action: Action): boolean {
   return opensRisk(action) || (action.type === "trade" && action.instructions.some(isPlacing));
+}
+
+/** Whether it only cancels orders, at once or by a switch. */
+export function onlyCancels(action: Action): boolean {
+  return action.type === "trade" ? !hasOrders(action) : typeOf(action) === "dead_mans_switch";
+}
+
+export function canBeSaved(action: Action): boolean {
+  return !["trade", "revoke", ...REPORTS_AND_PROPOSALS].includes(action.type);
+}
+
+/** Whether it does no harm if it runs again after one. A closed ledger runs these at once. */
+export function mayCrossARestore(action: Action): boolean {
+  switch (action.type) {
+    case "act_for":
+      return mayCrossARestore(action.action);
+    case "trade":
+      return action.instructions.every((it) => CANCELLING.includes(it.type));
+    case "approve_agent":
+      return action.life == null;
+    case "approve_keeper":
+      return action.terms == null;
+    default:
+      return ["attest", "endorse", "dead_mans_switch", ...REPORTS_AND_PROPOSALS].includes(
+        action.type,
+      );
+  }
 }
 
 /** Whether `done` could be this action's result. One that could not settles nothing. */

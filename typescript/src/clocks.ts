@@ -7,23 +7,12 @@ import type { LedgerId, Stamp } from "./schema.js";
 import { SharedReads, now, sleep, slept } from "./time.js";
 
 const KEPT_MS = 5_000;
-/** The word `term`, in hex. */
-const NAMES_TERM = "7465726d";
 
 interface Reading {
   /** The ledger's clock in milliseconds, less `now()`. */
   offsetMs: number;
   /** `slept()` when it was asked for. After a sleep the offset is not known. */
   sleptMs: number;
-  /** The ledger's term under a replica's signature, if its clock is ahead of this one. */
-  term?: number;
-}
-
-/** A restore outwaits only deadlines by a right clock, and refuses an id with an older `term`. */
-export function namingTerm(request: string, term?: number): string {
-  if (term === undefined) return request;
-  const hex = Math.min(term, 2 ** 32 - 1).toString(16);
-  return request.slice(0, 16) + NAMES_TERM + hex.padStart(8, "0");
 }
 
 export class Clocks {
@@ -35,9 +24,9 @@ export class Clocks {
     private readonly skewMaxMs: number,
   ) {}
 
-  async stampAt(ledger: LedgerId, moment: number): Promise<{ stamp: Stamp; term?: number }> {
-    const { offsetMs, sleptMs, term } = await this.#readings.get(ledger);
-    if (sleptMs === slept()) return { stamp: Math.round((offsetMs + moment) * 1_000), term };
+  async stampAt(ledger: LedgerId, moment: number): Promise<Stamp> {
+    const { offsetMs, sleptMs } = await this.#readings.get(ledger);
+    if (sleptMs === slept()) return Math.round((offsetMs + moment) * 1_000);
     this.forget(ledger);
     // The other calls that have this reading forget it first, so that all share the next.
     await sleep(0);
@@ -57,8 +46,7 @@ export class Clocks {
     const aheadMs = clock.now / 1_000 - Date.now();
     if (aheadMs <= this.skewMaxMs) return reading;
     const signed = await this.reads.signed(ledger, { type: "versions" }).catch(() => null);
-    if (signed && (clock.now - signed.at.stamp) / 1_000 <= this.skewMaxMs)
-      return { ...reading, term: signed.at.term };
+    if (signed && (clock.now - signed.at.stamp) / 1_000 <= this.skewMaxMs) return reading;
     throw new FalseAnswer(
       `the gateway says that the clock of ledger ${ledger} is ${Math.round(aheadMs / 1_000)} s ` +
         "ahead of this machine's, and no replica confirms it",

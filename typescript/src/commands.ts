@@ -1,12 +1,13 @@
 /** Signs commands, has them sent in the order of their calls, and has their outcomes decided. */
 
-import { hasOrders, opensRisk } from "./actions.js";
-import { Clocks, namingTerm } from "./clocks.js";
+import { hasOrders, onlyCancels, opensRisk } from "./actions.js";
+import { Clocks } from "./clocks.js";
 import { type Directory, invalid } from "./directory.js";
 import { signingBytes } from "./encoding.js";
-import { Refused } from "./errors.js";
+import { OutcomeUnknown, Refused, messageOf } from "./errors.js";
 import type { Gateways } from "./gateways.js";
-import { Outbox, type Report } from "./outbox.js";
+import { Line } from "./line.js";
+import { Outbox } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
 import type { Reads } from "./reads.js";
 import { savedFields } from "./saved.js";
@@ -15,6 +16,7 @@ import { Session, newRequest } from "./session.js";
 import { OutsideSigner, type Signer } from "./signers.js";
 import type { Sockets } from "./sockets.js";
 import { milliseconds, now } from "./time.js";
+import { Timelines, naming } from "./timelines.js";
 
 const INSTRUCTIONS_MAX = 100;
 /** A price report that has waited longer would replace a newer one. */
@@ -35,11 +37,11 @@ export class Commands {
   readonly #outcomes: Outcomes;
   readonly #session: Session;
   readonly #clocks: Clocks;
+  readonly #timelines: Timelines;
   readonly #beforeSending: CommandOptions["beforeSending"];
   readonly #deadlineMs: number;
   readonly #orderDeadlineMs: number;
-  /** `queued` settles once the ledger's latest call has reached the outbox, or failed to. */
-  readonly #queues = new Map<LedgerId, { outbox: Outbox; queued: Promise<unknown> }>();
+  readonly #queues = new Map<LedgerId, { line: Line; outbox: Outbox }>();
 
   constructor(
     private readonly gateways: Gateways,
@@ -53,6 +55,7 @@ export class Commands {
     this.#outcomes = new Outcomes(gateways, reads);
     this.#session = new Session(gateways);
     this.#clocks = new Clocks(gateways, reads, milliseconds(clockSkewMax));
+    this.#timelines = new Timelines(reads);
     this.#deadlineMs = milliseconds(deadline);
     this.#orderDeadlineMs = milliseconds(orderDeadline);
   }
@@ -64,16 +67,19 @@ export class Commands {
     count?: bigint,
   ): Promise<Signed> {
     if (!this.key) throw new TypeError("this client has no key, so it can only read");
-    requireSizeInRange(given);
+    requireAdmissible(given);
     // The caller may change its own object while this call waits.
     const action = copyOf(given);
     await this.directory.check(ledger, action);
-    const { stamp: deadline, term } = await this.#clocks.stampAt(ledger, expires);
+    const [deadline, timeline] = await Promise.all([
+      this.#clocks.stampAt(ledger, expires),
+      this.#timelines.of(ledger, action),
+    ]);
     const command = {
       deployment: this.reads.deployment.id,
       ledger,
       signer: this.key.publicKey,
-      request: namingTerm(newRequest(count), term),
+      request: naming(newRequest(count), action, timeline),
       deadline,
       action,
     };
@@ -86,8 +92,9 @@ export class Commands {
   }
 
   async draft(ledger: LedgerId, signer: Key, given: Action, life: Span): Promise<Command> {
+    requireAdmissible(given);
     const action = copyOf(given);
-    const fields = await savedFields(this.reads, ledger, action, life);
+    const fields = await savedFields(this.#timelines, ledger, action, life);
     await this.directory.check(ledger, action);
     const command = { deployment: this.reads.deployment.id, ledger, signer, ...fields, action };
     // An action that cannot be encoded is refused now, and not a day later.
@@ -98,7 +105,8 @@ export class Commands {
   execute(ledger: LedgerId, action: Action): Promise<Done> {
     const expires = this.#expiry(action);
     const count = action.type === "trade" ? this.#session.countCall() : undefined;
-    return this.#start(ledger, this.sign(ledger, action, expires, count), expires, count);
+    const insists = onlyCancels(action) ? (now() + expires) / 2 : undefined;
+    return this.#start(ledger, this.sign(ledger, action, expires, count), expires, count, insists);
   }
 
   resend(signed: Signed): Promise<Done> {
@@ -110,56 +118,50 @@ export class Commands {
     signing: Promise<Signed>,
     expires?: number,
     count?: bigint,
+    insists?: number,
   ): Promise<Done> {
-    const announced = signing.then((signed) => {
+    const { gateways, sockets, reads } = this;
+    if (!reads.trustsGateway) reads.replicas.prepare(ledger, gateways.current);
+    const queue = this.#queues.get(ledger) ?? {
+      line: new Line(),
+      outbox: new Outbox(gateways, sockets, !reads.trustsGateway),
+    };
+    this.#queues.set(ledger, queue);
+    const send = async (signed: Signed) => {
       this.#beforeSending?.(signed, result);
-      if (count && hasOrders(signed.command.action)) this.#session.sending.add(count);
-      return signed;
-    });
-    const result: Promise<Done> = this.#settle(ledger, announced, expires, count);
+      return this.#settle(queue.outbox, signed, expires, count);
+    };
+    const result: Promise<Done> = queue.line.pass(signing, send, insists);
     return result;
   }
 
-  async #settle(
-    ledger: LedgerId,
-    signing: Promise<Signed>,
-    expires?: number,
-    count?: bigint,
-  ): Promise<Done> {
-    const url = this.gateways.current;
-    if (!this.reads.trustsGateway) this.reads.replicas.prepare(ledger, url);
-    const report = await this.#sendInTurn(ledger, signing, expires);
-    if (count) this.#session.sending.delete(count);
-    // A gateway can answer every request in time, and still be too slow for a deadline.
-    if (expires && "reason" in report && report.reason.code === "deadline_passed")
-      this.gateways.leave(url);
+  async #settle(outbox: Outbox, signed: Signed, expires?: number, count?: bigint): Promise<Done> {
+    const [{ command }, { key }, url] = [signed, this, this.gateways.current];
     try {
-      const [signed, { key }] = [await signing, this];
+      if (count && hasOrders(command.action)) this.#session.sending.add(count);
+      const report = await outbox.send(signed, expires);
+      if (count) this.#session.sending.delete(count);
+      // A gateway can answer every request in time, and still be too slow for a deadline.
+      if (expires && "reason" in report && report.reason.code === "deadline_passed")
+        this.gateways.leave(url);
       const bar = async () => {
         // An outside signer is never asked for a barrier, since its user did not call for one.
         if (count && key && !(key instanceof OutsideSigner))
-          await this.#session.bar(signed.command, count, key);
+          await this.#session.bar(command, count, key);
       };
       return await this.#outcomes.decide(signed, report, expires, bar);
     } catch (error) {
-      // The ledger's clock may have jumped.
-      if (!(error instanceof Refused) || error.code === "deadline_passed")
-        this.#clocks.forget(ledger);
-      throw error;
+      // The ledger's clock may have jumped, or it may have been restored.
+      if (
+        !(error instanceof Refused) ||
+        ["deadline_passed", "not_activated"].includes(error.code)
+      ) {
+        this.#clocks.forget(command.ledger);
+        this.#timelines.forget(command.ledger);
+      }
+      if (error instanceof Refused || error instanceof OutcomeUnknown) throw error;
+      throw new OutcomeUnknown(signed, messageOf(error));
     }
-  }
-
-  /** Signatures finish in any order, so each command waits for the call before it. */
-  #sendInTurn(ledger: LedgerId, signing: Promise<Signed>, expires?: number): Promise<Report> {
-    const last = this.#queues.get(ledger);
-    const outbox =
-      last?.outbox ?? new Outbox(this.gateways, this.sockets, !this.reads.trustsGateway);
-    return new Promise((resolve, reject) => {
-      const queued = Promise.allSettled([last?.queued, signing])
-        .then(async () => resolve(outbox.send(await signing, expires)))
-        .catch(reject);
-      this.#queues.set(ledger, { outbox, queued });
-    });
   }
 
   #expiry(action: Action): number {
@@ -182,7 +184,11 @@ function copyOf<T>(value: T): T {
   return copy;
 }
 
-function requireSizeInRange(action: Action): void {
+/** A gateway's refusal of these would have no signature, and so would settle nothing. */
+function requireAdmissible(action: Action): void {
+  if (action.type === "act_for") return requireAdmissible(action.action);
+  if (action.type === "redeem" && !/^(?! *$)[ -~]{1,160}$/.test(action.to))
+    throw invalid("the destination must be at most 160 of ASCII's printable characters");
   if (action.type !== "trade") return;
   if (!action.instructions.length) throw invalid("a trade needs an instruction");
   if (action.instructions.length > INSTRUCTIONS_MAX) {

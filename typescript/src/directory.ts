@@ -7,8 +7,6 @@ import { SharedReads } from "./time.js";
 
 /** How long an id from after the founding is believed. A restore and a new listing take longer. */
 const KEPT_MS = 1_000;
-/** Only a restore changes what an id names, and it skips a thousand times as many terms as this. */
-const ELECTIONS_MAX = 1_000;
 
 const KINDS = ["market", "asset"] as const;
 
@@ -77,13 +75,12 @@ export class Directory {
     );
   }
 
-  /** The listings are long, so they are read again only if a small read's term shows a restore. */
+  /** The listings are long, and only a restore changes them. It changes a small read's term too. */
   async #venueNames(): Promise<Names> {
     const listed = this.#listed;
     if (listed) {
       const { at } = await this.reads.query(VENUE, { type: "margin", account: "0".repeat(64) });
-      const elections = at.term - listed.term;
-      if (elections >= 0 && elections < ELECTIONS_MAX) return listed.names;
+      if (at.term === listed.term) return listed.names;
     }
     const { at, value } = await this.reads.query(VENUE, { type: "listings" });
     this.#listed = { names: namesIn(value), term: at.term };

@@ -95,6 +95,8 @@ export class Reads {
         return api.POST("/v1/accounts/{account}/preview", { params, body: query.action });
       case "supply":
         return api.GET("/v1/ledgers/{ledger}/supply", { params: { path: { ledger } } });
+      case "versions":
+        return api.GET("/v1/ledgers/{ledger}/versions", { params: { path: { ledger } } });
       case "book":
         return api.GET("/v1/markets/{market}/book", {
           params: { path: { market: String(query.market) }, query: { depth: query.depth } },
@@ -108,6 +110,7 @@ export class Reads {
         });
       case "account_part":
       case "holdings_part":
+      case "ledger":
       case "preview_part":
       case "tickers":
         return api.POST("/v1/ledgers/{ledger}/query", {

@@ -78,6 +78,8 @@ export class Replicas {
     const of = { deployment: this.deployment.id.toLowerCase(), ledger };
     const info = this.deployment.ledger[ledger] ?? (await this.added(ledger));
     const seats = [...(this.#confirmed.get(ledger)?.seats ?? info.replica.map(holderOf))];
+    // A mandate may never have run, so only what three replicas name outlasts this inquiry.
+    const kept = [...seats];
     for (const [seat, replica] of await holders(mandates, of, info.operators)) {
       if (holderOf(replica).generation > (seats[seat]?.generation ?? Infinity))
         seats[seat] = holderOf(replica);
@@ -97,13 +99,13 @@ export class Replicas {
       const named = [...views.values()].flatMap((it) => it[seat] ?? []);
       const agreed = named.find((it) => named.filter((to) => isSame(it, to)).length >= QUORUM);
       if (!agreed || agreed.generation < known.generation) continue;
-      seats[seat] = agreed;
+      kept[seat] = agreed;
       believed.push(agreed.identity);
     }
     if (!believed.length)
       throw new Unreachable(`no three known replicas of ledger ${ledger} say who is in service`);
     if (asked >= (this.#confirmed.get(ledger)?.asked ?? -Infinity))
-      this.#confirmed.set(ledger, { asked, seats, believed });
+      this.#confirmed.set(ledger, { asked, seats: kept, believed });
   }
 }
 

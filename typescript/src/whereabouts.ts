@@ -68,9 +68,16 @@ class Survey {
     const homes = await Promise.all(this.names.slice(1).map((_, at) => this.#askHome(at + 1)));
     // The venue comes second, so that a lock which its ledger no longer lists is in the claim.
     const [overview, account] = await this.#askVenue(homes.map((it) => it.payouts));
-    const ledgers = [account, ...homes.map((it) => it.holdings)].map(
-      ({ at = null, error = null }, ledger) => ({ ledger, name: this.names[ledger]!, at, error }),
-    );
+    // Without any one of a ledger's reads, what is in flight would be left out or counted twice.
+    const ledgers = [
+      [account, ...homes.map((it) => it.payouts)],
+      ...homes.map((it) => [it.holdings, it.overview, it.locks]),
+    ].map((reads, ledger) => ({
+      ledger,
+      name: this.names[ledger]!,
+      at: reads[0]!.at ?? null,
+      error: reads.find((it) => it.error)?.error ?? null,
+    }));
     if (!ledgers.some((it) => it.at)) throw new Unreachable(account.error);
     const liens = homes.map((home, at) => this.#liens(at + 1, home, overview, account));
     const parts = {

@@ -127,6 +127,14 @@ test("a successor is believed, and then the replica that it replaced is not", as
   }
 });
 
+test("a replacement that never ran is forgotten after the inquiry that showed it", async (context) => {
+  const mandates = [await replacements(OPERATORS.slice(0, 3))[0]!];
+  const { gateway, read } = await reader(context, { mandates });
+  await assert.rejects(read(), /not in service/);
+  gateway.service.mandates = [];
+  await read();
+});
+
 test("a replaced replica is believed for five minutes at most", async (context) => {
   const [{ gateway, read }, wallClock] = [await reader(context), Date.now];
   await read();

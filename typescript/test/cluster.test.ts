@@ -158,6 +158,24 @@ test("a refused read or feed says why", async () => {
   assert.equal(((await depthOf(5)) as { type: string }).type, "book");
 });
 
+test("a ledger has an error if any of its reads is withheld", async (context) => {
+  const [{ client }, honest] = [await cluster.trader(), fetch];
+  let withheld = "";
+  context.mock.method(
+    globalThis,
+    "fetch",
+    async (url: string, request: { body: string | null }) => {
+      const isQueue = request.body?.includes("unacknowledged");
+      const refusal = Response.json({ error: { code: "malformed" }, retry: "no" }, { status: 400 });
+      return isQueue && url.endsWith(withheld) ? refusal : honest(url, request);
+    },
+  );
+  for (const ledger of [0, 1]) {
+    withheld = `/ledgers/${ledger}/read`;
+    assert.ok((await client.collateral()).ledgers[ledger]!.error);
+  }
+});
+
 test("the collateral is what an honest gateway computes", async () => {
   const { key, client, lien } = await cluster.trader();
   await client.lock("SALT", "50", "2h");

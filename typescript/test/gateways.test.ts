@@ -109,7 +109,7 @@ test("no id is signed for another name than was meant", async (context) => {
   assert.deepEqual(gateway.commands, []);
 });
 
-test("the listings are read again after a restore, but not after an election", async (context) => {
+test("the listings are read again only in a new term", async (context) => {
   const gateway = new StandIn();
   gateway.markets = [{ id: 1, name: "GOLD" }];
   const client = await gateway.client(context);
@@ -119,10 +119,11 @@ test("the listings are read again after a restore, but not after an election", a
     return client.order(orders.limit(1, "buy", "1", "100"));
   };
   await orderIn(1);
-  await orderIn(2);
+  await orderIn(1);
   assert.equal(gateway.listingsRead, 1);
   gateway.markets = [{ id: 1, name: "LEAD" }];
-  await assert.rejects(orderIn(1_000_001), /no longer GOLD/);
+  // Two restores of one backup can have terms this close.
+  await assert.rejects(orderIn(2), /no longer GOLD/);
 });
 
 test("a market that is listed after the listings were read can be traded", async (context) => {

@@ -37,3 +37,12 @@ for (const it of TABLE.cases) {
       assert.deepEqual(gateway.barriers.map(countOf), it.barrier ? [countOf(copies[0]!) + 1n] : []);
   });
 }
+
+test("a destination that no ledger takes is refused unsigned", async (context) => {
+  const client = await new StandIn().client(context);
+  for (const to of ["Zürich", " ", "x".repeat(161)]) {
+    const action = { type: "redeem", asset: 0, amount: "1", to, fee_max: "0" } as const;
+    await assert.rejects(client.execute(1, action), /printable/);
+    await assert.rejects(client.draft(1, action, "1h"), /printable/);
+  }
+});

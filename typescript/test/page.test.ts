@@ -813,6 +813,61 @@ test("the warning comes at the account's own margin call", async (context) => {
   await see(warning, "Margin is low");
 });
 
+test("a warning and its dialog say when they are not current", async (context) => {
+  const page = await visit(context);
+  const { client, file } = await signIn(page);
+  await client.order(orders.market(0, "buy", "0.6"));
+  await cluster.shell("tidewater prefer margin-call 5", file);
+  const warning = page.getByRole("alert", { name: "Margin warning" });
+  await see(warning, "Margin is low");
+  await page.route(/\/query$/, (route) => route.fulfill({ status: 503 }));
+  await see(warning, /Not current: .* may have been liquidated since/);
+  await button(warning, "Add margin").click();
+  await see(page.getByRole("dialog"), "Not current");
+});
+
+test("a ledger that is silent is not said to hold no funds", async (context) => {
+  const page = await visit(context);
+  await signIn(page);
+  await page.route(/\/collateral$/, async (route) => {
+    const json = (await (await route.fetch()).json()) as Whereabouts;
+    json.ledgers[1]!.error = "saltmarsh did not answer";
+    await route.fulfill({ json: { ...json, free: [] } });
+  });
+  await button(page, "Add margin").click();
+  await see(page.getByRole("dialog"), "Not current: saltmarsh did not answer");
+  assert.equal(await page.getByText("no free funds").count(), 0);
+});
+
+test("a doubt about a position's market is told on another market's page", async (context) => {
+  const page = await visit(context);
+  const { client } = await signIn(page);
+  await client.order(orders.market(client.market("ETH"), "buy", "0.1"));
+  await page.route(/v1\/listings$/, async (route) => {
+    const json = (await (await route.fetch()).json()) as { value: Listings };
+    const listed = json.value.markets.find((it) => it.market.name === "ETH")!;
+    Object.assign(listed, { doubt: { type: "stale" } });
+    await route.fulfill({ json });
+  });
+  await see(page.getByRole("alert"), "The price of ETH is in doubt");
+});
+
+test("each side of a deleveraging is given its own reason", async (context) => {
+  const page = await visit(context);
+  await signIn(page);
+  const fill = { market: 0, kind: "deleverage", size: "-1", price: "9", fee: "0", realised: "0" };
+  await page.route(/\/fills\?/, async (route) => {
+    const items = [false, true].map((maker, id) => {
+      return { id, stamp: 1, event: { type: "fill", fill: { ...fill, maker } } };
+    });
+    await route.fulfill({ json: { items, next: null, coverage: [] } });
+  });
+  await page.reload();
+  await button(page, "Seized and closed").click();
+  await see(panel(page, "Activity"), "because your account could not margin it");
+  await see(panel(page, "Activity"), "because a bankrupt account on the other side");
+});
+
 test("a lapse is told, and its units come back as free funds", async (context) => {
   const brief = await Cluster.start(["--stale-after", "5s", "--seizure-window", "5s"]);
   const page = await visit(context, `${brief.url}/trade`);
@@ -936,6 +991,8 @@ test("in a crash a phone warns, adds margin within a budget, and accounts for wh
     account,
     /Seized: [\d,.]+ SALT. Closed: [\d,.]+ SOL. Orders cancelled: 1. Fees and charges: \$[1-9]/,
   );
+  await page.locator("footer").scrollIntoViewIfNeeded();
+  assert.ok(await isInView(account));
   await button(account, "See why").click();
   for (const why of [
     /Equity of .* was below/,

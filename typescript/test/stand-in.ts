@@ -121,6 +121,9 @@ export class StandIn {
   signedStamp = 1;
   aheadSeconds = 0;
   term = 1;
+  restores: { stamp: number }[] = [];
+  /** Whether signed reads fail. */
+  isDeaf = false;
   listingsRead = 0;
   markets: api.MarketName[] = [];
   socket?: WebSocket;
@@ -209,7 +212,7 @@ export class StandIn {
     const answer =
       type === "listings"
         ? await this.#route("/v1/listings", "")
-        : { at, value: { active: this.version } };
+        : { at, value: type === "ledger" ? { restores: this.restores } : { active: this.version } };
     return this.reshape(await signedRead(this.service.reader, this.tamper(asked), answer!));
   }
 
@@ -222,6 +225,7 @@ export class StandIn {
 
   async #route(path: string, body: string): Promise<object | null> {
     if (path === "/v1/deployment") return this.file(DEPLOYMENT);
+    if (path.endsWith("/read") && this.isDeaf) return null;
     if (path.endsWith("/read")) return this.#read(JSON.parse(body) as Question);
     if (path.endsWith("/replicas")) return this.#evidence(JSON.parse(body) as Question);
     const at = { term: this.term };
@@ -230,6 +234,7 @@ export class StandIn {
       return { at, value: { markets: this.markets.map((market) => ({ market })), assets: [] } };
     }
     if (path.endsWith("/margin")) return { at };
+    if (path.endsWith("/versions")) return { at, value: { active: this.version ?? 4 } };
     if (path.endsWith("/clock")) return { now: Date.now() * 1e3 + this.aheadSeconds * 1e6 };
     if (path === "/v1/revoke") return this.#lists(JSON.parse(body) as api.RevocationWanted);
     if (path === "/v1/commands") this.barriers.push((JSON.parse(body) as api.Signed).command);
