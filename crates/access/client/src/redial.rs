@@ -165,6 +165,11 @@ impl Redialer {
         self.state.current().filter(|it| it.greeting_time() > time).inspect(Connection::close);
     }
 
+    /// Whether the last attempt to reach the gateway failed.
+    pub fn fails_to_dial(&self) -> bool {
+        self.state.gateway_trouble.lock().is_some()
+    }
+
     pub fn clock(&self) -> &LedgerClock {
         &self.state.clock
     }

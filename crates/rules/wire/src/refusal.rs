@@ -27,7 +27,9 @@ pub enum Refusal {
     QuorumShort { signed: u8 },
     #[error("the deadline passed and the command never ran; sign it again with a later one")]
     DeadlinePassed,
-    #[error("the deadline passed too long ago to say whether the command ran; check the account")]
+    #[error(
+        "a restore or the time since its deadline hides whether the command ran; check the account"
+    )]
     OutcomeForgotten,
     #[error("the deadline is more than {limit} ahead of the ledger's clock, so it cannot run yet")]
     DeadlineTooFar { limit: Span },

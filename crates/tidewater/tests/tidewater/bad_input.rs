@@ -64,7 +64,7 @@ async fn bad_commands_are_refused_by_name_and_change_nothing() {
     // No refusal, since it comes within range in time. But the ledger must have said why.
     let early = saltmarsh.submit(altered(|it| it.deadline = Stamp(u64::MAX))).await;
     let Err(client::Error::Unknown { cause, .. }) = early else { panic!("{early:?}") };
-    assert_eq!(cause, Refusal::DeadlineTooFar { limit: DEADLINE_MAX }.to_string());
+    assert_eq!(cause, Refusal::DeadlineTooFar { limit: SAVED_DEADLINE_MAX }.to_string());
 
     let order = |order| alice.place(order);
     let huge = Amount(u64::MAX);

@@ -161,9 +161,11 @@ impl Ledger {
         let left = Span(self.life_of(&action).0.saturating_sub(called.age(self.host()).0));
         let first_count = || self.host().random.u64() >> 1;
         let turn = self.0.lines.join(key.public(), &action, left.into(), Some(&first_count));
+        let opens_risk = action.opens_risk();
         let drafting = self.draft_as_of(called, turn.count, key.public(), action);
-        let command =
-            timeout_at(turn.ends_at, drafting).await.map_err(|_| self.unreachable(None))??;
+        let command = timeout_at(turn.ends_at, drafting)
+            .await
+            .map_err(|_| self.expired(left, opens_risk))??;
         let holder = Holder::ThisCall(turn.count.and(key.secret()));
         let signed = Box::new(match key.secret() {
             Some(secret) => command.sign(secret),

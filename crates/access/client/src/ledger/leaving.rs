@@ -2,12 +2,13 @@
 //! connection may reach a better one.
 
 use bytes::Bytes;
+use futures::FutureExt;
 use wire::stream::Response;
-use wire::{Command, Receipt, Refusal, decode};
+use wire::{Command, Receipt, Refusal, Span, decode};
 
 use super::Ledger;
-use crate::Connection;
 use crate::outbox::Place;
+use crate::{Connection, Error, Result};
 
 /// Asks a gateway once. It is left if it has lost the ledger and no other call waits.
 pub(super) async fn read_or_leave(connection: &Connection, query: Bytes) -> Option<Response> {
@@ -21,6 +22,25 @@ pub(super) async fn read_or_leave(connection: &Connection, query: Bytes) -> Opti
 }
 
 impl Ledger {
+    /// Why a call was still reading when the time that it had `left` ran out. An order's time is so short
+    /// that its gateway may only be slow, and is then left.
+    pub(super) fn expired(&self, left: Span, opens_risk: bool) -> Error {
+        let may_be_slow = opens_risk && self.uses_gateway() && !self.redialer().fails_to_dial();
+        if may_be_slow {
+            self.0.leaving.begin(|| self.clone().leave_if_too_slow());
+        }
+        match may_be_slow || left == Span(0) {
+            true => Refusal::DeadlinePassed.into(),
+            false => self.unreachable(None),
+        }
+    }
+
+    async fn leave_if_too_slow(self) -> Result<()> {
+        self.within_patience(self.connection().map(Ok)).await?;
+        self.redialer().leave_if_slower_than(self.0.options.order_deadline.into());
+        Ok(())
+    }
+
     /// Whether `command` would have time to run, if it were sent now.
     pub(super) fn has_time(&self, command: &Command) -> bool {
         self.redialer().clock().now().is_none_or(|now| now <= command.deadline)

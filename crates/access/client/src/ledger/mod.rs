@@ -37,6 +37,7 @@ use crate::finder::{Dialer, Finder};
 use crate::meanings::Meanings;
 use crate::redial::{Access, Redialer, Wanted};
 use crate::roster::identities_of;
+use crate::shared_read::SharedRead;
 use crate::unsent::Unsent;
 use crate::{Connection, Endpoint, Error, Options, Result, Signer};
 
@@ -64,6 +65,8 @@ struct Inner {
     names: numbers::Reading,
     last_seen: reports::LastSeen,
     lines: line::Lines,
+    /// Waits to see how long a gateway takes to greet.
+    leaving: SharedRead,
     /// Turns at asking what became of a command.
     inquiries: tokio::sync::Semaphore,
     lists: lists::Batches,
@@ -98,6 +101,7 @@ impl Ledger {
             timeline: Default::default(),
             last_seen: Default::default(),
             lines: Default::default(),
+            leaving: Default::default(),
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
             lists: Default::default(),
             sessions: Default::default(),
@@ -131,6 +135,7 @@ impl Ledger {
             timeline: Default::default(),
             last_seen: Default::default(),
             lines: Default::default(),
+            leaving: Default::default(),
             inquiries: tokio::sync::Semaphore::new(outcomes::INQUIRIES_MAX),
             lists: Default::default(),
             sessions: Default::default(),
@@ -247,7 +252,8 @@ impl Ledger {
         if let Action::Report { .. } = action {
             return Box::pin(self.report_as_of(called, signer, action)).await;
         }
-        // The timeline comes first, so a restore that gives the numbers other meanings cannot slip between.
+        self.now().await?;
+        // In this order, a restore that gives the numbers other meanings cannot slip between.
         let timeline = self.timeline_for(&action).await?;
         self.check_numbers(&action).await?;
         let mut command = self.draft(call, signer, action, self.stamp_at(called).await?);

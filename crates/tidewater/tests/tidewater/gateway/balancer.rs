@@ -245,6 +245,7 @@ impl Balancer {
             Query::Holdings { .. } | Query::HoldingsPart { .. } => {
                 View::Holdings(Holdings::default())
             }
+            Query::Versions => View::Versions(Versions { active: 7, supported: 7 }),
             Query::Unacknowledged { .. } => View::Unacknowledged(vec![]),
             Query::Ledger => View::Ledger(Box::new(LedgerView {
                 replicas: deployment.ledgers[ledger.index()].replicas.clone(),

@@ -162,11 +162,18 @@ async fn no_result_is_believed_but_a_replicas_receipt_for_that_very_command() {
     let twist = |it: &mut Request| PLOT.lock().unwrap().twist(it);
     let (rig, liar) = start(twist, |it| PLOT.lock().unwrap().answer(it), &PLOT).await;
     let bob = rig.funded("bob", 1).await;
-    let pay = async || liar.lone_trader(&rig).transfer(SALT, bob.key(), Amount::whole(1)).await;
+    // A payment is signed only after a true read, and a revocation needs none.
+    let pay = async || {
+        let payment = Action::Transfer { asset: SALT, to: bob.key(), amount: Amount::whole(1) };
+        let signed = rig.ledger(SALTMARSH).sign(&SecretKey::from_phrase("alice"), payment).await?;
+        liar.lone_trader(&rig).client().ledger(SALTMARSH)?.submit(signed).await.map(drop)
+    };
     pay().await.unwrap();
     for lie in OF_BOTH {
         PLOT.lock().unwrap().lie = lie;
-        assert_eq!(pay().await.map_err(|it| it.code()), Err("outcome_unknown"), "{lie:?}");
+        let revoked = liar.lone_trader(&rig).approve_keeper(SALT, None).await;
+        let codes = [pay().await, revoked].map(|it| it.map_err(|it| it.code()));
+        assert_eq!(codes, [Err("outcome_unknown"); 2], "{lie:?}");
     }
     assert_eq!(free(&bob).await, Amount::whole(2 + OF_BOTH.len() as u64));
 }

@@ -105,6 +105,7 @@ impl Gateway {
     /// `None` breaks the connection.
     fn answer(&self, request: Request) -> Option<Response> {
         let mut copies = self.copies.lock().unwrap();
+        let versions = Versions { active: self.case.version.unwrap_or(4), supported: 6 };
         Some(match (request, &self.case.signed) {
             (Request::Hello { .. }, _) => {
                 Response::Welcome { leader: None, now: Stamp(1).after(self.world.now().into()) }
@@ -115,10 +116,10 @@ impl Gateway {
                 let (ledger, listed) = ((&file, LedgerId::VENUE), &file.ledgers[0].replicas);
                 Response::Replicas(fixtures::replica_evidence(ledger, challenge, keys, listed))
             }
-            (Request::Read(question), _)
-                if question.parse() == Ok(Query::Versions) && self.case.version.is_some() =>
-            {
-                let versions = Versions { active: self.case.version?, supported: 6 };
+            (Request::Query { query: Query::Versions, .. }, _) => {
+                Response::View { at: BlockInfo::default(), view: View::Versions(versions) }
+            }
+            (Request::Read(question), _) if question.parse() == Ok(Query::Versions) => {
                 let origin = (fixtures::deployment(1).id, LedgerId::VENUE);
                 let (at, key) = (BlockInfo::default(), fixtures::founder(0).1);
                 Response::SignedAnswer(question.answer(
