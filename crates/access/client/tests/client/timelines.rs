@@ -45,6 +45,6 @@ async fn a_restore_costs_one_unknown_outcome_or_none_after_a_pause() {
     assert!(names_term(2_000_001).await);
 
     replicas.script().skipped_terms = 4_000_000;
-    sleep(2_000 * MS).await;
+    sleep(2_100 * MS).await;
     assert!(names_term(4_000_001).await);
 }

@@ -102,32 +102,41 @@ impl Gateway {
         }
     }
 
+    fn view(&self, query: Query) -> View {
+        let Deployment { ledgers, protocol, .. } = fixtures::deployment(1);
+        match query {
+            Query::Versions => {
+                View::Versions(Versions { active: self.case.version.unwrap_or(4), supported: 6 })
+            }
+            _ => View::Ledger(Box::new(LedgerView {
+                replicas: ledgers[0].replicas.clone(),
+                operators: ledgers[0].operators,
+                protocol,
+                added: vec![],
+                links: vec![],
+                restores: vec![],
+            })),
+        }
+    }
+
     /// `None` breaks the connection.
     fn answer(&self, request: Request) -> Option<Response> {
         let mut copies = self.copies.lock().unwrap();
-        let versions = Versions { active: self.case.version.unwrap_or(4), supported: 6 };
+        let at =
+            BlockInfo { stamp: Stamp(1).after(self.world.now().into()), ..BlockInfo::default() };
         Some(match (request, &self.case.signed) {
-            (Request::Hello { .. }, _) => {
-                Response::Welcome { leader: None, now: Stamp(1).after(self.world.now().into()) }
-            }
+            (Request::Hello { .. }, _) => Response::Welcome { leader: None, now: at.stamp },
             (Request::Replicas { challenge }, _) => {
                 let (file, keys) =
                     (fixtures::deployment(1), (0..KEYS).map(|it| fixtures::founder(it).1));
                 let (ledger, listed) = ((&file, LedgerId::VENUE), &file.ledgers[0].replicas);
                 Response::Replicas(fixtures::replica_evidence(ledger, challenge, keys, listed))
             }
-            (Request::Query { query: Query::Versions, .. }, _) => {
-                Response::View { at: BlockInfo::default(), view: View::Versions(versions) }
-            }
-            (Request::Read(question), _) if question.parse() == Ok(Query::Versions) => {
+            (Request::Query { query, .. }, _) => Response::View { at, view: self.view(query) },
+            (Request::Read(question), _) => {
                 let origin = (fixtures::deployment(1).id, LedgerId::VENUE);
-                let (at, key) = (BlockInfo::default(), fixtures::founder(0).1);
-                Response::SignedAnswer(question.answer(
-                    origin,
-                    at,
-                    Ok(View::Versions(versions)),
-                    &key,
-                ))
+                let (view, key) = (self.view(question.parse().ok()?), fixtures::founder(0).1);
+                Response::SignedAnswer(question.answer(origin, at, Ok(view), &key))
             }
             (Request::Submit(signed), _) if signed.command.action.is_barrier() => {
                 self.barriers.lock().unwrap().push(signed.command);
