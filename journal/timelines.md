@@ -18,7 +18,7 @@ Two timelines are confused only if their terms agree in the low 31 bits. Each el
 
 **Costs.**
 
-- One small signed read before a client's first order or payment, and under version 6 one of the ledger in each new term. A client that trades renews it every 25 s, in the background. A payment waits for it after a pause of 2 s, for at most 0.5 s.
+- One small signed read before a client's first order or payment, and under version 6 one of the ledger in each new term. A client that trades renews it every 25 s, in the background. A payment waits for it after a pause of 2 s, and in Rust on a new connection, for at most 0.5 s.
 - A client whose reading is older than a restore gets one unknown outcome. A restored ledger is closed for longer than a reading is kept, so that happens only while it is closed, or while reads fail.
 - Clients used to take a rise of under 1,000 terms for elections, and keep the names of later listings. Two restores can be that close, so any new term now has them read again: 60 kB for 500 markets.
 - Version 7 stores eight more bytes.

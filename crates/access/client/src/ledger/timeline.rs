@@ -12,7 +12,7 @@ use wire::*;
 use super::Ledger;
 use crate::clock::Called;
 use crate::shared_read::SharedRead;
-use crate::{At, Result};
+use crate::{At, Connection, Result};
 
 /// How long a reading serves a trade. A restored ledger stays closed for longer.
 const KEPT_FOR_TRADES: Span = Span::seconds(50);
@@ -23,8 +23,15 @@ const RENEWAL_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Reading {
-    last: Mutex<Option<(Timeline, Called)>>,
+    last: Mutex<Option<Last>>,
     read: SharedRead,
+}
+
+struct Last {
+    timeline: Timeline,
+    read_at: Called,
+    /// A restore ends every connection to the replicas.
+    connection: Option<Connection>,
 }
 
 impl Reading {
@@ -40,11 +47,16 @@ impl Ledger {
         if action.may_cross_a_restore() {
             return Ok(None);
         }
-        let kept = if action.can_be_saved() { KEPT } else { KEPT_FOR_TRADES };
-        let last = *self.0.timeline.last.lock();
-        match last.map(|(timeline, read_at)| (timeline, read_at.age(self.host()))) {
-            Some((timeline, age)) if age < kept => {
-                if age.0 >= kept.0 / 2 {
+        let is_trade = !action.can_be_saved();
+        let kept = if is_trade { KEPT_FOR_TRADES } else { KEPT };
+        let last = self.0.timeline.last.lock().as_ref().map(|it| {
+            let has_moved = it.connection.as_ref().is_none_or(Connection::is_closed);
+            (it.timeline, it.read_at.age(self.host()), has_moved)
+        });
+        match last {
+            // No order waits for a read just after an election.
+            Some((timeline, age, has_moved)) if age < kept && (is_trade || !has_moved) => {
+                if has_moved || age.0 >= kept.0 / 2 {
                     self.0.timeline.read.begin(|| self.clone().renew_timeline());
                 }
                 Ok(Some(timeline))
@@ -57,10 +69,11 @@ impl Ledger {
         let Reading { last, read } = &self.0.timeline;
         let renew = || read.finish(|| self.clone().renew_timeline());
         if last.lock().is_some() {
+            self.connection().await;
             _ = timeout(RENEWAL_WAIT, renew()).await;
         }
         loop {
-            if let Some((timeline, _)) = *last.lock() {
+            if let Some(Last { timeline, .. }) = *last.lock() {
                 return Ok(timeline);
             }
             renew().await?;
@@ -69,7 +82,8 @@ impl Ledger {
 
     async fn renew_timeline(self) -> Result<()> {
         let timeline = self.read_timeline().await?.value;
-        *self.0.timeline.last.lock() = Some((timeline, Called::now(self.host())));
+        let (read_at, connection) = (Called::now(self.host()), self.redialer().current());
+        *self.0.timeline.last.lock() = Some(Last { timeline, read_at, connection });
         Ok(())
     }
 
@@ -77,7 +91,7 @@ impl Ledger {
         let At { at, value: Versions { active: version, .. } } = self.versions().await?;
         let mut timeline = Timeline { version, term: at.term, last_restore: None };
         if Timeline::goes_by_stamp(version) {
-            let last = self.0.timeline.last.lock().map(|it| it.0);
+            let last = self.0.timeline.last.lock().as_ref().map(|it| it.timeline);
             // A restore changes the term.
             timeline.last_restore =
                 match last.filter(|it| (it.version, it.term) == (version, at.term)) {

@@ -29,7 +29,7 @@ async fn request_ids_end_as_the_shared_cases_say() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_costs_one_unknown_outcome_or_none_after_a_pause() {
+async fn a_restore_costs_one_unknown_outcome_or_none_after_a_pause_or_a_new_connection() {
     let replicas = Scripted::start().await;
     replicas.script().active_version = Some(7);
     let (venue, key) = (replicas.connect(Options::default()), trader());
@@ -47,4 +47,10 @@ async fn a_restore_costs_one_unknown_outcome_or_none_after_a_pause() {
     replicas.script().skipped_terms = 4_000_000;
     sleep(2_100 * MS).await;
     assert!(names_term(4_000_001).await);
+
+    replicas.script().skipped_terms = 6_000_000;
+    replicas.kill(0);
+    replicas.elect(1);
+    sleep(10 * MS).await;
+    assert!(names_term(6_000_002).await);
 }
