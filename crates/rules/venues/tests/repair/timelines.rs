@@ -19,8 +19,7 @@ fn order() -> Action {
 /// As a client signs it, for a venue whose clock may be `ahead` of a restored one's.
 fn named(world: &mut World, action: Action, ahead: Span) -> Signed {
     let ledger = &world.venue.ledger;
-    let last_restore = ledger.restores().last().map(|it| it.stamp);
-    let (version, term) = (ledger.version().number(), ledger.last().term);
+    let (version, term, last_restore) = (7, ledger.last().term, None);
     let command = world.venue.sign(&secret(ANN), action).command;
     let request = command.request.naming(Timeline { version, term, last_restore }, &command.action);
     Command { request, deadline: command.deadline.after(ahead), ..command }.sign(&secret(ANN))

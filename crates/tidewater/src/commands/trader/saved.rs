@@ -201,9 +201,15 @@ async fn submit(file: &Path, target: &Target, output: Output) -> Outcome {
 
 /// A closed ledger's refusal would be final, and so would waste the signature.
 async fn is_closed_to(ledger: &client::Ledger, command: &Command) -> bool {
+    let is_undecided = async || {
+        let asked = Query::Outcome { command: command.id() };
+        let outcome = ledger.query(asked, stream::Consistency::Linearizable).await;
+        outcome.is_ok_and(|it| it.value == View::Outcome(None))
+    };
     command.action.while_closed() == WhileClosed::Never
         && ledger.reopening().await.is_ok_and(|it| it.value.is_some())
         && ledger.was_restored_since(command).await == Ok(false)
+        && is_undecided().await
 }
 
 fn bad(file: &Path, cause: impl std::fmt::Display) -> Failure {
