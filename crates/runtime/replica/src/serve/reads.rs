@@ -290,13 +290,16 @@ impl Desk {
 
 fn send(server: &dyn Server, answered: impl Iterator<Item = Ready>) {
     for (read, answer) in answered.filter(|(read, _)| read.reply.connection.outbox.is_open()) {
-        let (at, answer) = match answer {
+        let (at, mut answer) = match answer {
             Ok((at, answer)) => (at, answer()),
             Err(refusal) => {
                 read.refuse(refusal);
                 continue;
             }
         };
+        if let Ok(View::Gate(Some(gate))) = &mut answer {
+            server.withhold_payments(at, gate);
+        }
         match (answer, &read.purpose) {
             // A gateway must see this one, to turn to another replica.
             (Err(refusal @ Refusal::Unavailable { .. }), _) => read.refuse(refusal),
