@@ -48,7 +48,7 @@ def test_only_a_copy_with_that_fingerprint_is_taken(cluster, start_gateway, tmp_
             client.transfer("SALT", BOB, 7)
     assert liar.commands == []
     with Client([liar.url, honest.url], KEY, deployment=fingerprint) as client:
-        signed = client.sign(1, {"type": "transfer", "asset": 0, "to": BOB, "amount": "7"})
+        signed = client.sign(1, {"type": "approve_keeper", "asset": 0, "terms": None})
     assert signed["command"]["deployment"] == known["id"]
 
 
