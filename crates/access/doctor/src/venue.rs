@@ -113,17 +113,15 @@ fn prices(facts: &Facts, listings: &Listings) -> impl Iterator<Item = Finding> {
     [old, suspect, halted].into_iter().flatten()
 }
 
-/// A closed venue has a finding of its own, unless it runs the previous release.
+/// A closed venue has a finding of its own.
 fn pause(facts: &Facts, risk: &Risk) -> Option<Finding> {
     let pause =
         risk.pause.filter(|_| facts.ledgers[LedgerId::VENUE.index()].reopening.is_none())?;
     let problem = format!("the venue fills, releases and pays nothing {pause}");
     Some(match pause {
-        Pause::Restored => Finding::error(
-            "venue_paused",
-            problem,
-            "install this release on its replicas, and follow the runbook's \"Restore a ledger\"",
-        ),
+        Pause::Restored => {
+            Finding::error("venue_paused", problem, "follow the runbook's \"Restore a ledger\"")
+        }
         _ => Finding::warning("venue_paused", problem, "wait; it takes seconds"),
     })
 }

@@ -34,12 +34,7 @@ pub async fn plan(client: &Client, ledger: &Ledger, abandoned: Vec<LedgerId>) ->
 /// Refuses to go on with a restore under rules from before version 6. Those would open the ledger by
 /// themselves, once each link that its backup knows is repaired or suspended.
 pub async fn require_activated(ledger: &Ledger) -> Result<()> {
-    let needs_activation = match ledger.reopening().await {
-        Ok(reopening) => reopening.value.is_some_and(|it| it.needs_activation),
-        // Replicas that still run the previous release cannot activate it.
-        Err(error) if error.code() == "malformed" => false,
-        Err(error) => return Err(error.into()),
-    };
+    let needs_activation = ledger.reopening().await?.value.is_some_and(|it| it.needs_activation);
     let cause = format_args!(
         "{} was restored from a backup of older rules, which could open it too early; first propose \
          `activate` for each version up to {}",

@@ -2,7 +2,7 @@
 
 use std::io;
 
-/// Why a leader sends no log. Observers know a leader by these words, which 0.4.0 uses too.
+/// Why a leader sends no log. Observers know a leader by these words.
 pub(crate) const LEADS: &str = "a leader feeds no standby";
 
 #[derive(Debug, thiserror::Error)]

@@ -208,12 +208,6 @@ impl Ledger {
             Err(Failure { refusal: Some(it), .. }) if is_too_new(&signed.command.action, &it) => {
                 Box::pin(self.answer_too_new(&signed.command, it)).await.map(Forwarded::Receipt)
             }
-            // A leader of the previous release cannot read the call, and its successor will.
-            Err(Failure { refusal: refusal @ Some(Refusal::Malformed { .. }), .. })
-                if encoding.is_some() =>
-            {
-                Err(Refusal::unavailable(self.error(refusal)))
-            }
             Err(Failure { refusal, in_doubt: false }) => Err(self.error(refusal).into_refusal()),
         }
     }

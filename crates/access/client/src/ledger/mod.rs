@@ -287,26 +287,8 @@ impl Ledger {
         }
         let mut refusal = None;
         let trying = self.keep_trying(request, &mut refusal);
-        if let Ok(Some(answer)) = self.within(self.0.options.patience, trying).await {
-            return Ok(answer);
-        }
-        match (request, &refusal) {
-            (Request::Query { query, consistency }, Some(Refusal::Malformed { .. }))
-                if let Some(whole) = query.whole() =>
-            {
-                let whole = Request::Query { query: whole, consistency: *consistency };
-                Box::pin(self.cut_from_whole(query, &whole)).await
-            }
-            _ => Err(self.error(refusal)),
-        }
-    }
-
-    /// A server of release 0.4.0 gives no part of an account.
-    async fn cut_from_whole(&self, part: &Query, whole: &Request) -> Result<Response> {
-        Ok(match Box::pin(self.ask(whole)).await? {
-            Response::View { at, view } => Response::View { at, view: part.part_of(view)? },
-            other => other,
-        })
+        let answer = self.within(self.0.options.patience, trying).await.ok().flatten();
+        answer.ok_or_else(|| self.error(refusal))
     }
 
     /// Passes on someone else's request, and gives the response that is true for them: whenever a

@@ -1,5 +1,5 @@
 //! A replica's hash of what each second's blocks did. It is made from the checksums that their records
-//! would have, so that observers and replicas of 0.4.0 can compare it with theirs.
+//! would have, so that observers can compare it with theirs.
 
 use std::sync::Arc;
 use std::time::Duration;
