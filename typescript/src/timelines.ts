@@ -70,7 +70,7 @@ export class Timelines {
     const timeline: Timeline = { version: value.active, term: at.term };
     const last = this.#last.get(ledger);
     // A restore changes the term.
-    if (last?.version === timeline.version && last.term === timeline.term) {
+    if (last && last.version === timeline.version && last.term === timeline.term) {
       timeline.lastRestore = last.lastRestore;
     } else if (timeline.version === STAMP_VERSION) {
       const { restores } = (await this.reads.query(ledger, { type: "ledger" })).value;
