@@ -44,6 +44,7 @@ These causes have checks, but no mechanism rules them out.
 | [overload](overload) | Shedding, floods and unbounded work |
 | [gateways-and-feeds](gateways-and-feeds) | Gateways, the API and feeds |
 | [history](history) | The history, its statements and its backups |
+| [vault](vault) | The ERC-20 vault and its servers |
 | [client-libraries](client-libraries) | Python, TypeScript, Rust, CCXT and Freqtrade |
 | [tools](tools) | The command line, the keeper, the web pages, `doctor`, alerts and the risk desk |
 | [checks](checks) | The audit, the checker, the simulator, drills and tests |
