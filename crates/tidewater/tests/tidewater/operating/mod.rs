@@ -149,13 +149,23 @@ impl Backlog {
             while !*stopped.borrow() {
                 let top_up = Action::TopUp { lien, amount: Amount::whole(1), life: None };
                 let home = locker.client().ledger(SALTMARSH).unwrap();
-                let signed = home.sign(&SecretKey::from_phrase("backlog"), top_up).await.unwrap();
+                let signed = match home.sign(&SecretKey::from_phrase("backlog"), top_up).await {
+                    Err(client::Error::Unreachable { .. }) => continue,
+                    signed => signed.unwrap(),
+                };
                 // Resending the same bytes until there is a receipt keeps the count exact.
                 let receipt = loop {
                     match home.submit(signed.clone()).await {
                         Ok(receipt) => break receipt.outcome.ok(),
                         Err(client::Error::Refused(Refusal::DeadlinePassed)) => break None,
-                        Err(error) => assert!(!error.to_string().contains("forgot"), "{error}"),
+                        // Only an override may hide a result, and then the kept blocks lack the command.
+                        Err(client::Error::Unknown { cause, .. })
+                            if cause == Refusal::OutcomeForgotten.to_string() =>
+                        {
+                            assert_ne!(home.overview().await.unwrap().value.restores, []);
+                            break None;
+                        }
+                        Err(_) => {}
                     }
                 };
                 locked += u64::from(receipt.is_some());
