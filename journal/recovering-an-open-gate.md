@@ -23,7 +23,7 @@ These were compared by reasoning, and only the last was built.
 
 ## The rules
 
-The ledger's own number in `abandoned` stands for its gate, so no format changes. On an open ledger:
+The ledger's own number in `abandoned` stands for its gate, so no format changes. The gate [must have read its log](bugs/restores/revived-units-move-on-an-open-ledger.md) by then, or have no units to revive. On an open ledger:
 
 - Nothing is redeemed until the gate has recovered, so no payment can share a slot with a lost one.
 - An asset that the gate has credited cannot move during `reading`, since the log has each deposit before the payment of its units.

@@ -14,7 +14,8 @@ Each term that ends for want of a majority makes the next wait four times as lon
 
 Asking the follower whom it reaches, and staying unless it reaches more, was rejected. A slow replica answers one peer in time and the other not, at random, so the two would still take turns.
 
-**Cost.** A leader that is cut off for the third time within half a minute keeps its clients for up to 5 s. The others elect a successor as quickly as before.
+**Cost.** A leader that is cut off for the third time within half a minute keeps its clients for up to 5 s. The others elect a successor as quickly as before, unless they need the vote of a follower that it still reaches.
+An independent test showed that case after ten pauses of the followers: the ledger stood still for 1.4 to 4.3 s, against 0.4 s.
 
 **Still open.** The slow follower must [execute its backlog](two-slow-followers-leave-no-spare-signer.md) before it can sign.
 

@@ -12,8 +12,8 @@ use ledger::{Ledger, Rules};
 use serde::Serialize;
 use tokio::time::timeout;
 use wire::{
-    Amount, AssetId, Event, GateEntry, GateEntryKind, GateView, Key, LedgerId, Query, Redemption,
-    Restore, View,
+    Amount, AssetId, Event, GateEntry, GateEntryKind, GatePhase, GateView, Key, LedgerId, Query,
+    Redemption, Restore, View,
 };
 
 use crate::observers::{ANSWER_TIME_MAX, overview, query};
@@ -30,6 +30,12 @@ pub struct LostPayment {
     pub amount: Amount,
 }
 
+impl From<&Redemption> for LostPayment {
+    fn from(&Redemption { id, owner, asset, amount, .. }: &Redemption) -> Self {
+        Self { redemption: id, owner, asset, amount }
+    }
+}
+
 /// What a restore would lose of its ledger's gate.
 #[derive(Debug, Default, Serialize)]
 pub struct GateLoss {
@@ -38,7 +44,7 @@ pub struct GateLoss {
     pub payments: Vec<LostPayment>,
     /// The address of the observer that knows of the most.
     pub newest_copy: Option<String>,
-    /// The observers that may know of more: they did not answer, or lack some records.
+    /// The observers that may know of more: they did not answer, lack some records, or are in a recovery.
     pub unheard: Vec<String>,
     /// Whether there is a gate, and the list of servers has no observer to ask.
     pub lists_no_observer: bool,
@@ -134,7 +140,7 @@ impl fmt::Display for GateLoss {
             writeln!(
                 out,
                 "The observer at {observer} may have payments that the backup lacks, but it does not \
-                 answer or lacks some records."
+                 answer, lacks some records or has yet to recover from an earlier restore."
             )
         })
     }
@@ -160,15 +166,21 @@ impl Known<'_> {
         };
         let Some(gate) = gate else { return Some(true) };
         heard.has_gate = true;
-        for &Redemption { id, owner, asset, amount, .. } in issued(&gate, self.next_slot) {
-            heard.payments.insert(id, LostPayment { redemption: id, owner, asset, amount });
+        heard.payments.extend(issued(&gate, self.next_slot).map(|it| (it.id, it.into())));
+        // An earlier restore has taken back the slots of payments that may have run, and that the gate has
+        // yet to read of. So may it have lost some altogether.
+        let has_read = !matches!(gate.progress.phase, GatePhase::Unconfirmed | GatePhase::Reading);
+        if gate.progress.phase.is_recovering() {
+            let backlog = query(ledger, observer, Query::GateBacklog { owner: None }).await?.1;
+            let View::GateBacklog(backlog) = backlog else { return None };
+            heard.payments.extend(backlog.queued.iter().map(|it| (it.id, it.into())));
         }
         if gate.progress.next_slot <= self.next_slot.max(gate.terms.first_slot) {
-            return Some(true);
+            return Some(has_read);
         }
         let restores = overview(ledger, observer).await?.restores;
         let reader = ledger.summaries(self.last_shared(&restores), restores.last().copied());
-        let (mut reader, mut is_whole) = (reader.only_from(observer.clone()), true);
+        let (mut reader, mut is_whole) = (reader.only_from(observer.clone()), has_read);
         while reader.position() < at.number {
             match timeout(ANSWER_TIME_MAX, reader.next()).await.ok()? {
                 Ok(Summary::Record(record, _)) => {

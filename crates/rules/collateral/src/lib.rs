@@ -206,6 +206,10 @@ impl Rules for Collateral {
         self.gate.as_ref().is_some_and(|it| it.is_recovering())
     }
 
+    fn has_unread_payments(&self) -> bool {
+        self.gate.as_ref().is_some_and(|it| it.has_unread_payments(&self.funds))
+    }
+
     fn has_work(&self) -> bool {
         self.endings.is_behind
     }

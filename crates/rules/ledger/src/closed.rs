@@ -78,6 +78,9 @@ impl<R: Rules> Ledger<R> {
         if !abandoned.iter().any(is_gate) {
             self.require_recovered()?;
         }
+        let cause =
+            "the gate has yet to read its log, so some units may have been paid out already";
+        Refusal::unless(!self.rules.has_unread_payments(), cause)?;
         Refusal::unless_within("abandoned ledgers", abandoned.len(), COLLATERAL_LEDGERS_MAX)?;
         abandoned
             .iter()

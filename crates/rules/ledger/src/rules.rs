@@ -135,6 +135,11 @@ pub trait Rules: Clone + Send + Sync + BorshSerialize + BorshDeserialize + 'stat
         false
     }
 
+    /// Whether it may still hold units that the outside has paid out, and cannot yet tell whose they are.
+    fn has_unread_payments(&self) -> bool {
+        false
+    }
+
     /// Whether the last block left work undone, so that the next should follow at once.
     fn has_work(&self) -> bool {
         false

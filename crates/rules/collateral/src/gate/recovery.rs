@@ -8,10 +8,11 @@
 //! only afterwards. Then nothing is redeemed, and only the units that are in question cannot move.
 
 use ledger::Context;
-use wire::{Amount, AssetId, GatePhase, Key, Refusal, Stamp};
+use wire::{Amount, AssetId, GateAsset, GatePhase, Key, Refusal, Stamp};
 
 use super::{Change, Gate};
 use crate::Collateral;
+use crate::funds::Funds;
 
 impl Collateral {
     /// Must be called before a block makes its statement.
@@ -56,6 +57,16 @@ impl Collateral {
 }
 
 impl Gate {
+    /// An asset with no supply has no units that a restore could have revived.
+    pub fn has_unread_payments(&self, funds: &Funds) -> bool {
+        let has_supply = |it: &GateAsset| funds.minted(it.asset) > Amount::ZERO;
+        match self.progress.phase {
+            GatePhase::Unconfirmed => true,
+            GatePhase::Reading => self.terms.assets.iter().any(has_supply),
+            _ => false,
+        }
+    }
+
     fn restore(&mut self, stamp: Stamp) {
         (self.progress.phase, self.progress.restore) = (GatePhase::Unconfirmed, stamp);
         // Fewer than one a microsecond were ever handed out.

@@ -95,7 +95,7 @@ pub enum Change {
         /// until that repair, or until `accept-shortfalls`
         #[arg(long, value_name = "LEDGER", value_delimiter = ',')]
         abandon: Vec<String>,
-        /// Go on while the gate is still recovering. Nothing is redeemed until it has, and a lost payment
+        /// Go on while the gate is still spending its slots. Nothing is redeemed until it has recovered, and a lost payment
         /// that turns up later may leave the reserve short
         #[arg(long)]
         without_gate: bool,

@@ -177,6 +177,32 @@ async fn nothing_is_paid_that_no_observer_has_and_a_restore_that_would_lose_it_i
     assert!(refusal.contains(&second.address) && refusal.contains("--accept-debts 0"), "{refusal}");
 }
 
+#[tokio::test]
+async fn a_second_restore_names_a_payment_that_was_in_flight_at_the_first() {
+    let rig = Rig::steady(|_| ()).await;
+    let (signer, ann) = (SecretKey::from_phrase("signer"), SecretKey::from_phrase("ann"));
+    let (ann, mut outside) = (rig.client.trader(ann), Outside::default());
+    let signers = [("SIGNERS", signer.public().to_string())];
+    enact(&rig, SALTMARSH, manual("Set up a gate").next(), &signers).await;
+    outside.deposit(SALT, ann.key(), Amount::whole(100));
+    run_bridge(&rig, &signer, &mut outside).await;
+    let leader = Process::Replica(SALTMARSH, rig.cluster.leader(SALTMARSH).await.unwrap());
+    last_of(&rig, &format!("{} --out old", text(&rig.site().data(leader)))).await;
+    ann.redeem(SALT, Amount::whole(30), "account 7", Amount::ZERO).await.unwrap();
+    await_slots(&rig, 1).await;
+    back_up(&rig, SALTMARSH).await;
+    destroy_disks(&rig, SALTMARSH);
+    restore_with(&rig, SALTMARSH, "--accept-debts 0").await;
+    // The restore has taken the slot back, which the outside may have used.
+    await_slots(&rig, 0).await;
+    super::observers::assert_all_have_every_record(rig.ledger(SALTMARSH)).await;
+
+    destroy_disks(&rig, SALTMARSH);
+    let restore = "operator restore old --ledger saltmarsh --data new";
+    let refusal = rig.shell.fails(restore, 1, "loses_payments").await;
+    assert!(refusal.contains(&format!("{} owes 30 SALT", ann.key())), "{refusal}");
+}
+
 /// An observer must first have them.
 async fn await_slots(rig: &Rig, count: usize) {
     becomes(count, async || rig.ledger(SALTMARSH).gate().await.unwrap().value.unwrap().slots.len())

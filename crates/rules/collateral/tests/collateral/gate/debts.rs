@@ -158,15 +158,33 @@ fn a_ledger_can_reopen_while_its_slots_cannot_be_spent_and_then_pays_nothing_unt
 }
 
 #[test]
+fn a_ledger_stays_closed_until_its_gate_has_read_of_every_lost_payment() {
+    let mut custody = Custody::funded();
+    let backup = custody.home.clone();
+    custody.redeem("alice", 100).unwrap();
+    custody.settle();
+    custody.restore(&backup);
+    assert_eq!(code(custody.reopen_without_gate()), "invalid");
+    custody.change(|_| ()).unwrap();
+    assert_eq!(code(custody.reopen_without_gate()), "invalid");
+    custody.report();
+    custody.reopen_without_gate().unwrap();
+    assert_eq!(custody.free("alice"), usd(0));
+}
+
+#[test]
 fn a_debt_on_an_open_ledger_takes_no_lien_until_a_repair_and_holds_its_familys_units() {
     let (mut custody, alice) = (Custody::funded(), owner("alice"));
     custody.lock("alice", 90, 2).unwrap();
     let backup = custody.home.clone();
-    custody.pay_unknown(SubAccount::numbered(1).key(&alice.public()), USD, 40);
     custody.restore(&backup);
+    custody.change(|_| ()).unwrap();
+    custody.report();
     custody.reopen_without_gate().unwrap();
     custody.repair().unwrap();
-    custody.recover();
+    // Lost blocks had approved it, and it runs only now.
+    custody.pay_unknown(SubAccount::numbered(1).key(&alice.public()), USD, 40);
+    custody.settle();
     custody.deposit("bob", 5);
     assert_eq!(custody.transfer("alice", "bob", 10), Err(Refusal::AwaitingRepair));
     custody.transfer("bob", "cyd", 5).unwrap();
