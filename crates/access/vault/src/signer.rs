@@ -17,7 +17,7 @@ use crate::float::Float;
 use crate::log::{Log, numbered};
 use crate::maintenance::Maintenance;
 use crate::reserve::CHECKED_IN_A_ROUND;
-use crate::{Error, Result, Vault, require};
+use crate::{Error, RestoreTime, Result, Vault, require};
 
 /// How many blocks one round checks, so that a signer that is far behind saves its progress.
 const CHECKED_AT_ONCE_MAX: u64 = 1_000;
@@ -37,6 +37,8 @@ pub struct Signer {
     presumed: Option<Checked>,
     /// Whether the gate has come to something else, so that it is reading those blocks again.
     has_differed: bool,
+    /// Tell it the time before each round.
+    pub restore_time: RestoreTime,
     /// Those of the last round, by digest, since signing takes far longer than hashing.
     signatures: BTreeMap<B256, String>,
 }
@@ -79,6 +81,7 @@ impl Signer {
             checked,
             presumed,
             has_differed,
+            restore_time: RestoreTime::default(),
             signatures,
         }
     }
@@ -96,6 +99,7 @@ impl Signer {
             signers.contains(&own),
             format_args!("the vault's file does not list {own}"),
         ));
+        round.note(self.restore_time.require_passed(gate, &finalized));
         let is_true = round.note(self.check(gate));
         if let Some(is_true) = is_true {
             let endorsed = self.endorse(gate, (&read, &finalized), is_true, &mut round);
