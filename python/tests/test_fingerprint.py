@@ -48,7 +48,7 @@ def test_only_a_copy_with_that_fingerprint_is_taken(cluster, start_gateway, tmp_
             client.transfer("SALT", BOB, 7)
     assert liar.commands == []
     with Client([liar.url, honest.url], KEY, deployment=fingerprint) as client:
-        signed = client.sign(1, {"type": "transfer", "asset": 0, "to": BOB, "amount": "7"})
+        signed = client.sign(1, {"type": "approve_keeper", "asset": 0, "terms": None})
     assert signed["command"]["deployment"] == known["id"]
 
 
@@ -64,10 +64,10 @@ def test_no_listing_and_no_added_ledger_outdates_a_fingerprint(cluster, gateway,
             text += f'[[later.asset]]\nid = {id}\nname = "A{id}"\nledger = 1\n'
         return f"added_links = {[keys] * ledgers}\n{text}"
 
-    def transfer_with_fingerprint_of(text):
+    def sign_with_fingerprint_of(text):
         (file := tmp_path / "pinned.toml").write_text(text)
         with Client(gateway.url, KEY, deployment=cluster.fingerprint(file)) as client:
-            return client.sign(1, {"type": "transfer", "asset": 0, "to": BOB, "amount": "7"})
+            return client.sign(1, {"type": "approve_keeper", "asset": 0, "terms": None})
 
     founded = (cluster.folder / "deployment.toml").read_text()
     if "added_links" in (known := tomllib.loads(founded)):
@@ -78,7 +78,7 @@ def test_no_listing_and_no_added_ledger_outdates_a_fingerprint(cluster, gateway,
 
     gateway.answers["/v1/deployment"] = tomllib.loads(grown(2, 200, 3))
     for earlier in ((0, 0, 0), (0, 7, 0), (1, 0, 2), (2, 199, 3), (2, 200, 3)):
-        assert transfer_with_fingerprint_of(grown(*earlier))["command"]["deployment"] == known["id"]
+        assert sign_with_fingerprint_of(grown(*earlier))["command"]["deployment"] == known["id"]
 
     # The gateway's file is older than the fingerprint, and the venue has listed still more.
     gateway.answers["/v1/deployment"], listed = known, tomllib.loads(grown(0, 9, 2))
@@ -86,6 +86,6 @@ def test_no_listing_and_no_added_ledger_outdates_a_fingerprint(cluster, gateway,
         f"{kind}s": [{kind: it} for it in listed[kind] + listed["later"][kind]]
         for kind in ("market", "asset")
     }
-    assert transfer_with_fingerprint_of(grown(0, 8, 1))["command"]["deployment"] == known["id"]
+    assert sign_with_fingerprint_of(grown(0, 8, 1))["command"]["deployment"] == known["id"]
     with pytest.raises(FalseAnswer):
-        transfer_with_fingerprint_of(grown(0, 10, 1))
+        sign_with_fingerprint_of(grown(0, 10, 1))

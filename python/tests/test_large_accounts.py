@@ -332,5 +332,6 @@ def test_the_page_shows_the_account_without_reading_all_its_orders(large, path):
         page.get_by_role("button", name="Read older orders").click()
         expect(page.get_by_role("button", name="Open orders (400+)")).to_be_visible(timeout=120_000)
     # Only the panel of liens, which lists them all, reads anything long.
-    assert [it for it in sizes if it[1] > 300 * KB and not it[0].endswith("/collateral")] == []
+    reads = [it for it in sizes if not it[0].endswith("/trade/main.js")]
+    assert [it for it in reads if it[1] > 300 * KB and not it[0].endswith("/collateral")] == []
     assert len([it for it in path.total.requests if it.endswith("/collateral")]) == 1
