@@ -6,7 +6,7 @@
 
 **Cause.** The drop counted claims on dark links in full.
 
-**Fix.** From version 7 the lapsed claim stays in its overtime while the positions would rest on such a claim.
+**Fix.** From version 7 the lapsed claim stays in its overtime while the positions would rest on such a claim. An independent test then found that it was sold at each dip, so it now calls in no debt short of a breach.
 
 **Cost.** Its owner waits for the link, for at most the overtime, or closes the position.
 

@@ -9,6 +9,7 @@
 **Fix.** From version 6 a lock waits for no report, which ends the second. The first stays, and now lasts until the price is old: 10 s by default.
 The wait bought little. Units that are locked a second before the last report cost the same, and the supply cap bounds both.
 From version 7 such units still back orders, but pay no debt until the next report, since a seizure cannot be undone.
+At first any newer majority ended that wait, and an independent test showed that one report makes such a majority from old ones. Each lock now waits for a majority from after its own stamp.
 
 **What failed on the way.** Making every lock wait for a later report was built, by setting `overdue_after` to zero. It ends the bug in the rules. But on a cluster with the bundled oracle, 40 of 40 traders
 who locked, called `wait_for_credit` and placed an order were refused with `prices_stale`, for up to 0.41 s. Without the change none was. No read or event tells a client that a lock has been vouched for, so released

@@ -7,6 +7,7 @@
 **Cause.** A retirement put the ledger's upper bound past every height, to lapse its claims. That also made each lien ending, so it had its last seizure at once and was returned.
 
 **Fix.** From version 7 the venue keeps the true bound beside it. The claims lapse at once, and each is ending only near its own end.
+An independent test found two slips in that: the drop of a part still took every such lien to be at its expiry, and the audit took its own least bound for the venue's.
 
 **Cost.** A retirement is not finished until such doubts end, or those liens do.
 

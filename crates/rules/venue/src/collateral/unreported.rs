@@ -2,7 +2,7 @@
 //!
 //! Its feed may have died at that report, and anyone could buy units at the true price until it is old. Nothing
 //! tells that from a slow feed, so such units back orders at once. But a seizure cannot be undone, so they pay no
-//! debt until the next report. A doubt ends this, since it has rules of its own, and so does their lien's lapse.
+//! debt until a majority has reported again. A doubt ends this, since it has rules of its own, and so does their lien's lapse.
 
 use wire::{Amount, AssetId, Change, Stage, Usd};
 
@@ -21,7 +21,8 @@ impl AccountMut<'_> {
             && pricing.heard() < Some(self.shared.now)
             && self.shared.version.has(Change::NewUnitsAwaitAReport)
         {
-            self.claims.amend(Amendment::Unreported { asset, owner: self.account.key, amount });
+            let (owner, at) = (self.account.key, self.shared.now);
+            self.claims.amend(Amendment::Unreported { asset, owner, at, amount });
         }
     }
 }
@@ -70,8 +71,11 @@ impl Venue {
         update(self);
         for (asset, heard) in before {
             let pricing = &self.shared.listings[asset].pricing;
-            if pricing.heard() > heard || pricing.in_doubt() {
-                self.traders.claims.rare.unreported.forget(asset);
+            let unreported = &mut self.traders.claims.rare.unreported;
+            if pricing.in_doubt() {
+                unreported.forget(asset);
+            } else if let Some(now) = pricing.heard().filter(|it| Some(*it) != heard) {
+                unreported.vouch(asset, now);
             }
         }
     }

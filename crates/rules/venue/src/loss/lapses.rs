@@ -93,13 +93,14 @@ impl AccountRef<'_> {
         self.shared.keeps_lapsed_on.contains(&self.asset(holding).terms.ledger)
     }
 
-    /// Whether a lapse makes the account's debt due. Claims that stay while withdrawals are held do not,
-    /// if it can surely do without them, and they are sealed or have overtime left.
+    /// Whether a lapse makes the account's debt due. Claims that stay while withdrawals are held or a link
+    /// is dark do not, if it can surely do without them, and they are sealed or have overtime left.
     pub(super) fn lapse_calls_debt(&self, standing: &Standing) -> bool {
         let is_idle = |it: &Holding| {
             self.doubtful_cash(it) <= Usd::ZERO
                 && (it.lapsed() == Amount::ZERO
-                    || self.is_kept(it) && self.ending_claims(it) <= self.sealed_claims(it))
+                    || (self.is_kept(it) || self.keeps_lapsed_for_dark_links(standing))
+                        && self.ending_claims(it) <= self.sealed_claims(it))
         };
         standing.has_lapsed
             && (standing.in_breach()

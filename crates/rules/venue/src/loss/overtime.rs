@@ -75,8 +75,7 @@ impl AccountRef<'_> {
     /// in one drop of the whole claim, and the drop of a part has time to land by the expiry.
     fn expiring_now(&self, holding: &Holding) -> Range<Height> {
         let (staging, links) = (holding.staging(), &self.shared.links);
-        let due =
-            staging.upper.unwrap_or_default().estimate().plus(links.protocol.window() / 2 + 1);
+        let due = staging.estimate().unwrap_or_default().plus(links.protocol.window() / 2 + 1);
         links.ending_below(staging).min(due)..due
     }
 

@@ -53,7 +53,7 @@ pub(crate) enum Amendment {
     Sum { place: Place, added: Tally, removed: Tally },
     LockAfterFall { asset: AssetId, owner: Key, units: Amount, may_lower: bool },
     SeizureAfterFall { asset: AssetId, owner: Key, amount: Amount },
-    Unreported { asset: AssetId, owner: Key, amount: Amount },
+    Unreported { asset: AssetId, owner: Key, at: wire::Stamp, amount: Amount },
     AwaitPrice(HeldSeizure),
     StopAwaitingPrice(SeizureId),
 }
@@ -76,8 +76,8 @@ impl Rare {
             Amendment::SeizureAfterFall { asset, owner, amount } => {
                 self.before_falls.note_seizure(asset, owner, amount);
             }
-            Amendment::Unreported { asset, owner, amount } => {
-                self.unreported.add(asset, owner, amount)
+            Amendment::Unreported { asset, owner, at, amount } => {
+                self.unreported.add(asset, owner, at, amount)
             }
             Amendment::AwaitPrice(seizure) => self.provisional.insert(seizure),
             Amendment::StopAwaitingPrice(id) => self.provisional.remove(id),

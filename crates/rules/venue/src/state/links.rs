@@ -55,7 +55,7 @@ impl Staging {
 
     /// The upper bound that says which liens are ending. After a power cut it is the wall clocks' estimate.
     #[inline]
-    fn estimate(self) -> Option<Height> {
+    pub fn estimate(self) -> Option<Height> {
         self.upper
             .map(|it| if it.0 / RETIRED == 1 { Height(it.0 - RETIRED) } else { it.estimate() })
     }

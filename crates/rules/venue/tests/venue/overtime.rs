@@ -301,5 +301,8 @@ fn a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link() {
     assert_eq!(back.dropped(sound), n("20000"));
     desk.mark("95");
     desk.pass(Span::seconds(2));
+    assert_eq!((seized(&desk), desk.position('A')), (vec![], n("800")), "a dip sells nothing");
+    desk.set_link(FERRO, true);
+    desk.pass(Span::seconds(2));
     assert_eq!(seized(&desk), [(sound, n("4000"))]);
 }

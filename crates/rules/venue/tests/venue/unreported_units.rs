@@ -33,6 +33,27 @@ fn they_back_an_order_at_once_and_pay_when_asked_only_after_the_next_report() {
 }
 
 #[test]
+fn it_takes_a_majority_of_reports_from_after_the_lock_and_later_locks_put_nothing_off() {
+    let mut desk = usual();
+    desk.lock('A', USD, "10000");
+    desk.lose('A', 1_000);
+    desk.reporting = false;
+    let report = |desk: &mut Desk, seat: usize| {
+        let reporter = desk.deployment.venue.reporters[seat];
+        desk.block_after(Span::millis(200), vec![(reporter, desk.report())]);
+        desk.block_after(Span::millis(200), vec![]);
+    };
+    (0..3).for_each(|seat| report(&mut desk, seat));
+    let payment = Action::PayDebt { lien: desk.lock('A', ETH, "500"), value: None };
+    for seat in 0..3 {
+        assert_eq!(code(desk.run('A', payment.clone())), "prices_stale", "after {seat} reports");
+        desk.lock('A', ETH, "10");
+        report(&mut desk, seat);
+    }
+    assert_eq!(code(desk.run('A', payment)), "ok");
+}
+
+#[test]
 fn neither_a_release_nor_a_settlement_nor_a_short_pool_takes_them() {
     let (desk, [dollars, _]) = debtor("10000");
     let [mut released, mut settled, mut called] = [(); 3].map(|()| desk.clone());

@@ -189,3 +189,14 @@ fn a_retired_ledgers_lien_still_makes_its_last_seizure_before_its_own_end() {
     world.run_for(Span::seconds(45 * 60));
     assert_eq!((world.cash(ANN), world.account(ANN).seizures), (usd(0), vec![]));
 }
+
+#[test]
+fn a_retirement_during_a_doubt_frees_no_part_of_a_lien_that_is_far_from_its_expiry() {
+    let mut world = founded(Version::CURRENT);
+    world.ann_buys(10);
+    let halt = Operation::SetMarketStatus { market: MarketId(0), status: MarketStatus::Halted };
+    world.operate_venue(halt).unwrap();
+    world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
+    (0..4).for_each(|_| world.relay());
+    assert_eq!(world.claimed(ANN), salt(5_000));
+}
