@@ -59,6 +59,8 @@ Clients and tools:
 
 ## Checks that are looser than the rule
 
+- The audit lets one reporter's word vouch for new units, where the venue needs a majority. It also allows a last seizure from a retired ledger's lien at any time, since no record gives that bound.
+- A repair's statement that differs in any row lets the audit accept the early settling of every held unit on that ledger.
 - The governor's test of a long search covers only a pause, and not paced background work.
 - Only the simulator's seed 39359 checks that an older base outlives a second restore.
 - Three tests of records went with the replicas' records, and have no direct successor: a disk that is full for a moment, no snapshot while stopping, and a torn write.

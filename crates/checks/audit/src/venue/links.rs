@@ -258,8 +258,9 @@ impl Venue {
         let waits = !self.seals_claims()
             || self.is_in_grace(claim.lien.ledger)
             || lean == Lean::Surely && self.lapses.graces_unknown;
-        now.is_near_end(claim.lien, claim.expiry)
-            && (!waits || now.heights_left(claim) <= self.world.protocol.window() / 2)
+        lean == Lean::Maybe && self.world.scene.bound(claim.lien.ledger).is_retired()
+            || now.is_near_end(claim.lien, claim.expiry)
+                && (!waits || now.heights_left(claim) <= self.world.protocol.window() / 2)
     }
 
     pub(super) fn require_no_wait(&self, what: &str, out: &mut Findings) {

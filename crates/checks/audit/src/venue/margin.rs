@@ -282,6 +282,11 @@ impl Valuer<'_> {
         self.scene.upper_for_ends(lien.ledger).is_some_and(|upper| upper.until(end) <= window)
     }
 
+    /// No record gives a retired ledger's upper bound, so the audit knows only the least that it can be.
+    pub fn may_be_near_end(self, lien: LienId, expiry: Height) -> bool {
+        self.is_near_end(lien, expiry) || self.scene.bound(lien.ledger).is_retired()
+    }
+
     pub fn has_lapsed_claim(self, book: &Book) -> bool {
         self.lapsed_claims(book).next().is_some()
     }

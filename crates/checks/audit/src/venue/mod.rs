@@ -525,7 +525,8 @@ impl Venue {
                 self.resend(Message::Payout { payout, to, asset, amount }, asset, out)
             }
             Event::Cash { account, reason, change, cash } => {
-                if self.book(account).claims.is_empty() && self.book(account).cash == ZERO {
+                let book = self.book(account);
+                if book.claims.is_empty() && book.cash == ZERO && !book.has_positions() {
                     self.fees.allow_reset(account);
                     self.options.forget_groups(account);
                 }

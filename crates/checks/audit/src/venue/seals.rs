@@ -93,7 +93,7 @@ impl Venue {
             Lean::Surely => {
                 self.seals.sealed.get(&lien.ledger) >= Some(&self.world.scene.end(lien, expiry))
             }
-            Lean::Maybe => self.seals_claims() && self.world.now().is_near_end(lien, expiry),
+            Lean::Maybe => self.seals_claims() && self.world.now().may_be_near_end(lien, expiry),
         }
     }
 

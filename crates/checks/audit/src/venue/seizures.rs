@@ -254,7 +254,7 @@ impl Venue {
             "{lien}, with expiry {expiry}, was seized under {bound:?}"
         );
         let (now, priced) = (self.world.now(), Priced::Asset { asset: claim.asset });
-        if !self.is_v1() && !now.is_near_end(lien, expiry) {
+        if !self.is_v1() && !now.may_be_near_end(lien, expiry) {
             self.require_fresh(priced, "a seizure", out);
         }
         if reason == SeizureReason::Chosen {

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use wire::*;
 
 use super::Venue;
-use super::account::Book;
+use super::account::{Book, Held};
+use super::links::Lean;
 use super::margin::Counting;
 use crate::report::{Findings, require};
 use crate::wide::{Wide, ZERO, wide};
@@ -109,8 +110,18 @@ impl Venue {
 
     /// Whether a liquidation may be waiting for a report, so that new units can pay the account's debt.
     pub(super) fn may_await_a_report_to_pay(&self, book: &Book) -> bool {
-        self.world.now().standing(book).balance() < ZERO
+        let (now, slack) = (self.world.now(), book.rounding() + wide(Usd::whole(1)));
+        let debt = -now.standing(book).balance();
+        // Paying frees the haircut on what it takes.
+        let could_cure = |it: &Held| {
+            let fetch = self.world.fetches(it.asset, it.amount);
+            let freed = (fetch - now.after_haircut(it.asset, it.amount)).max(ZERO);
+            self.outlook(book, Lean::Maybe).sure_lack()
+                <= debt.share(freed, fetch + Wide(1)) + slack
+        };
+        debt > ZERO
             && book.claims.iter().any(|it| self.may_await_a_report(book, it.asset))
+            && book.claims.iter().any(could_cure)
     }
 
     pub(super) fn may_have_unreported_units(&self, book: &Book) -> bool {

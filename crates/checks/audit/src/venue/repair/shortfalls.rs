@@ -111,11 +111,14 @@ impl Venue {
         accounts.any(|it| self.shortfall_max(*it) >= CENT)
     }
 
-    /// Whether an account's lapsed claims may stay only because withdrawals are held. They then pay nothing.
+    /// Whether an account's lapsed claims may stay only because withdrawals are held or a link is dark. They then pay nothing.
     pub(in crate::venue) fn may_keep_idle_claims(&self, book: &Book) -> bool {
-        self.version.has(Change::RepairNamesLosses)
-            && !self.repairs.shortfalls.are_ruled_out
-            && !self.world.now().is_in_breach(book, -book.rounding())
+        let is_held =
+            self.version.has(Change::RepairNamesLosses) && !self.repairs.shortfalls.are_ruled_out;
+        let is_for_a_dark_link = self.version.has(Change::DarkClaimsFreeNoLien)
+            && book.has_positions()
+            && book.claims.iter().any(|it| !self.world.scene.bound(it.lien.ledger).fresh);
+        (is_held || is_for_a_dark_link) && !self.world.now().is_in_breach(book, -book.rounding())
     }
 
     pub fn repaired_accounts(&self) -> &Option<BTreeSet<Key>> {
