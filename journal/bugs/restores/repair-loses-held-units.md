@@ -8,4 +8,4 @@
 
 **Fix.** Such holds are settled before the comparison. Versions 5 and 6 do so only where the block had no result. Version 7 does so for every hold whose seizure the ledger has forgotten, since a large pool hid the same fault and the owner was charged for those units.
 
-**Test.** `a_repair_that_leaves_a_pool_under_its_held_units_settles_them_despite_a_short_reserve` and its two neighbours.
+**Test.** `a_repair_that_leaves_a_pool_under_its_held_units_settles_them_despite_a_short_reserve` and its two neighbours. With the fix taken out, the mixed search first failed at seed 260, which it now always runs.

@@ -362,7 +362,11 @@ fn run_with_operators(seed: u64) -> Seen {
 #[test]
 fn operators_restores_and_traders_together_stop_no_ledger() {
     let mut histories = std::collections::BTreeMap::<String, u64>::new();
-    seeds(24).flat_map(run_with_operators).for_each(|it| *histories.entry(it).or_default() += 1);
+    // Few histories have a repair that loses held units, as 260 does.
+    seeds(24)
+        .chain([260])
+        .flat_map(run_with_operators)
+        .for_each(|it| *histories.entry(it).or_default() += 1);
     println!("In how many histories each happened: {histories:?}");
     let seen = histories.into_keys().collect();
     let expected = "SetMarket SetAsset SetTerms SetSupplyCap SetFundCap SetFeeTiers SetMarketStatus HaltAll \
