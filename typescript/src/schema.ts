@@ -2236,6 +2236,12 @@ export interface components {
             reported?: components["schemas"]["Price"] | null;
             /** @enum {string} */
             type: "price_held_back";
+        } | {
+            from: components["schemas"]["Key"];
+            to: components["schemas"]["Key"];
+            /** @enum {string} */
+            type: "write_down_passed";
+            value: components["schemas"]["Usd"];
         };
         /** @description `amount` is claimed on liens that expire within `within`. */
         Expiring: {

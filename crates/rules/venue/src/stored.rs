@@ -21,7 +21,11 @@ impl BorshSerialize for Venue {
         (&treasury.shortfalls, &shared.unreported_since_restore).serialize(writer)?;
         (&shared.old_prices, &traders.queues.proceeds).serialize(writer)?;
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
-        traders.queues.first_round_ended.serialize(writer)
+        traders.queues.first_round_ended.serialize(writer)?;
+        if shared.version >= Version::V7 {
+            treasury.write_downs.passing.serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -46,6 +50,9 @@ impl BorshDeserialize for Venue {
         (venue.treasury.settlement.sampling, venue.traders.queues.switches_in_outage) =
             BorshDeserialize::deserialize_reader(reader)?;
         venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
+        if version >= Version::V7 {
+            venue.treasury.write_downs.passing = BorshDeserialize::deserialize_reader(reader)?;
+        }
         Ok(venue)
     }
 }

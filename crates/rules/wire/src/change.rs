@@ -35,6 +35,12 @@ changes! {
     V7 {
     }
 
+    // The venue's write-downs and links.
+    V7 {
+        /// A bankrupt's claim to repayment passes to those who bear its loss.
+        BankruptsPassOnWriteDowns,
+    }
+
     // The collateral ledger and its gate.
     V7 {
     }

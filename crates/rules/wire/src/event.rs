@@ -129,6 +129,9 @@ pub enum Event {
     /// Venue: while a price stays `old` or `halted`, its reporters' median is now held back at `reported`,
     /// or no longer is. It counts as a `suspect` doubt's price does, until the next of either or the doubt's end.
     PriceHeldBack { of: Priced, reported: Option<Price> },
+    /// Venue: `to` took a position from the bankrupt `from`, and so `value` of what a write-down took from
+    /// that is now owed to it. If `to` is the fund, it is owed to nobody. No cash moves.
+    WriteDownPassed { from: Key, to: Key, value: Usd },
 }
 
 /// Why the venue did not keep all of a lock.
@@ -335,7 +338,7 @@ impl Event {
             Balance { .. } | Pool { .. } | SupplyCap { .. } | OutflowLimit { .. } => false,
             Funding { .. } | HeldSettled { .. } => true,
             Gate { entry } => entry.owner.is_some(),
-            GateMoved { .. } | PriceHeldBack { .. } => false,
+            GateMoved { .. } | PriceHeldBack { .. } | WriteDownPassed { .. } => false,
             Prices { markets, .. } => !markets.is_empty(),
             Doubt { .. } | Paused { .. } | Preferred { .. } | MarginCall { .. } => false,
             Bound { .. } | Grace { .. } | Frozen { .. } | Restated { .. } | Restored { .. } => {
@@ -392,7 +395,7 @@ impl Event {
                 entry.owner.map(|account| Topic::Account { account }),
                 entry.owner.map(|account| Topic::Collateral { account }),
             ],
-            GateMoved { .. } => [None, None],
+            GateMoved { .. } | WriteDownPassed { .. } => [None, None],
         };
         topics.into_iter().flatten()
     }

@@ -220,7 +220,11 @@ impl Venue {
                 // A late seizure may have cut the balance since the venue looked.
                 if is_paused { change } else { change.min(balance.max(won)).max(ZERO) }
             } else {
-                let refund = (-change).min(given) - forgiven.get(&account).copied().unwrap_or(ZERO);
+                let forgiven = forgiven.get(&account).copied().unwrap_or(ZERO);
+                let refund = match self.version.has(Change::BankruptsPassOnWriteDowns) {
+                    true => (-change - forgiven).min(given),
+                    false => (-change).min(given) - forgiven,
+                };
                 surely_returned += refund.max(ZERO);
                 -refund.max(ZERO)
             };

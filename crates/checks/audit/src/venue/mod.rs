@@ -33,6 +33,7 @@ mod order_options;
 mod orders;
 mod outlook;
 mod overtime;
+mod passing;
 mod patrol;
 mod preferences;
 mod prices;
@@ -507,9 +508,11 @@ impl Venue {
             Event::Paused { pause } => self.change_pause(pause, out),
             Event::Bankruptcy { account, ref anchors, shortfall } => {
                 self.note_forgiven(account, shortfall);
+                self.expect_passing(account, anchors, out);
                 self.check_bankruptcy(account, anchors, out)
             }
             Event::WriteDown { loss, gains } => self.start_write_down(loss, gains, out),
+            Event::WriteDownPassed { from, to, value } => self.pass_on(from, to, value, out),
             Event::Repayment { value, owed } => self.start_repayment(value, owed, out),
             Event::Correction { ref markets, value } => self.start_correction(markets, value, out),
             Event::LockReturned { account, ref claim, amount, .. } => {

@@ -10,6 +10,7 @@ use wire::*;
 use super::Venue;
 use super::account::Book;
 use super::margin::FINE;
+use super::passing::Passing;
 use crate::report::{Findings, require};
 use crate::wide::{ONE, Wide, ZERO, wide};
 
@@ -26,6 +27,8 @@ pub struct Sweep {
     /// When the pause began, if the audit saw that.
     #[borsh(skip)]
     began: Option<Stamp>,
+    #[borsh(skip)]
+    pub(super) passing: Passing,
 }
 
 /// The accounts that are being closed, with the anchors of the positions that they have left. Up to
@@ -67,6 +70,11 @@ impl Sweep {
         self.imported || !self.bankrupt.0.is_empty()
     }
 
+    /// Whether it may have begun before the audit did.
+    pub fn began_unseen(&self) -> bool {
+        self.imported || self.pause.is_some() && self.began.is_none()
+    }
+
     /// Whether a market's anchor may differ from its mark.
     pub fn is_moving(&self, market: MarketId) -> bool {
         self.imported || self.starts.contains_key(&market)
@@ -94,6 +102,7 @@ impl Venue {
 
     /// The anchors reach the marks, as they do in any block that does not end in a pause.
     pub(super) fn end_sweep(&mut self, out: &mut Findings) {
+        self.sweep.passing.require_all_passed(out);
         let Bankrupt(accounts) = std::mem::take(&mut self.sweep).bankrupt;
         for (account, anchors) in accounts.into_iter().filter(|_| self.is_v4()) {
             let is_open = |it: &&Anchor| self.book(account).holding(it.market).size != Size::ZERO;
@@ -141,7 +150,7 @@ impl Venue {
     }
 
     /// What a position is worth at a fine price, beyond its worth at the mark.
-    fn beyond_mark(&self, market: MarketId, size: Size, price: Wide) -> Wide {
+    pub(super) fn beyond_mark(&self, market: MarketId, size: Size, price: Wide) -> Wide {
         wide(size).share(price - fine(self.world.scene.mark(market)), ONE * FINE)
     }
 

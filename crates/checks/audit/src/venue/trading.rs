@@ -173,6 +173,9 @@ impl Venue {
                 }
             }
         }
+        if is_off_book(fill.kind) {
+            self.note_cost_of_close(account, fill, is_taker);
+        }
         self.check_fee(account, fill, is_taker, earlier, out);
         self.check_options_of_fill(account, fill, out);
         let is_chosen = fill.kind == FillKind::Order || self.is_v4() && fill.order.is_some();

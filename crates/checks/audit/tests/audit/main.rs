@@ -17,6 +17,7 @@ mod membership;
 mod minimums;
 mod moves;
 mod order_options;
+mod passed_claims;
 mod phases;
 mod preferences;
 mod proposals;

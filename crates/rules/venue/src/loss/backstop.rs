@@ -11,6 +11,7 @@ use ledger::Context;
 use wire::{FillKind, FinePrice, MarketId, Price, Side, Size, Usd};
 
 use super::deleveraging::{Pairing, Taking};
+use super::passing::Borne;
 use crate::budget::Budget;
 use crate::math::{
     FINE_UNIT, coarse_floor, fine, fine_value_floor, lots_floor, magnitude, mul_div_floor,
@@ -127,13 +128,14 @@ impl Job for Handovers<'_> {
 impl Exchange<'_> {
     /// Runs a round, and leaves in `closings` what is still open. An account's must be next to each other.
     /// It makes some progress, however little is left of `budget`, and leaves the accounts touched.
+    /// Returns the trades that cost their takers something.
     pub(crate) fn close_off_book(
         &mut self,
         context: &mut Context,
         closings: &mut Vec<Closing>,
         budget: &mut Budget,
-    ) {
-        self.close_and_review(context, closings, false, budget);
+    ) -> Vec<Borne> {
+        self.close_and_review(context, closings, false, budget)
     }
 
     /// The same, but if `reviews` are due, most accounts have theirs as they settle.
@@ -143,18 +145,21 @@ impl Exchange<'_> {
         closings: &mut Vec<Closing>,
         reviews: bool,
         budget: &mut Budget,
-    ) {
-        let Some(&Closing { id: first, .. }) = closings.first() else { return };
+    ) -> Vec<Borne> {
+        let mut borne = vec![];
+        let Some(&Closing { id: first, .. }) = closings.first() else { return borne };
         let own = closings.iter().take_while(|it| it.id == first).count();
-        if !self.close_round(context, closings, reviews, budget) && own < closings.len() {
+        if !self.close_round(context, closings, reviews, &mut borne, budget) && own < closings.len()
+        {
             // The only holders left may be the round's own accounts, so the first goes without the others.
-            self.close_round(context, &mut closings[..own], reviews, budget);
+            self.close_round(context, &mut closings[..own], reviews, &mut borne, budget);
             for it in closings.iter_mut() {
                 let position = self.traders.accounts[it.id].net(it.market);
                 it.size = it.size.min(position.reducible(it.side));
             }
         }
         closings.retain(|it| it.size > Size::ZERO);
+        borne
     }
 
     /// Returns whether anything was closed.
@@ -163,6 +168,7 @@ impl Exchange<'_> {
         context: &mut Context,
         closings: &mut [Closing],
         reviews: bool,
+        borne: &mut Vec<Borne>,
         budget: &mut Budget,
     ) -> bool {
         let taken_over = self.allot_to_fund(closings);
@@ -176,7 +182,13 @@ impl Exchange<'_> {
             job.run(matcher);
             Ok(())
         });
-        markets.iter().flatten().for_each(|taking| closings[taking.closing].size -= taking.size);
+        for &Taking { closing, holder, size, .. } in markets.iter().flatten() {
+            let closing = &mut closings[closing];
+            closing.size -= size;
+            let each = closing.cost_each(&self.shared.listings[closing.market]);
+            let cost = fine_value_floor(size, each);
+            borne.extend((cost > Usd::ZERO).then_some(Borne { closed: closing.id, holder, cost }));
+        }
         markets.iter().any(|takings| !takings.is_empty())
     }
 

@@ -8,7 +8,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
 use table::{Listed, Table};
-use wire::{CashReason, Event, Key, MarketId, Price, Size, Usd};
+use wire::{CashReason, Change, Event, Key, MarketId, Price, Size, Usd};
 
 use super::proceeds::Proceeds;
 use crate::budget::{Budget, VISITS_PER_STEP};
@@ -108,9 +108,9 @@ struct Sums {
 
 /// The `value` that is left to divide, in proportion to changes that sum to `whole`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Portion {
-    value: Usd,
-    whole: Usd,
+pub(super) struct Portion {
+    pub value: Usd,
+    pub whole: Usd,
 }
 
 impl Takeable {
@@ -138,7 +138,7 @@ impl Share {
 
 impl Portion {
     /// The last part gets what rounding has left, so that the parts sum to the value.
-    fn part_for(&mut self, change: Usd) -> Usd {
+    pub fn part_for(&mut self, change: Usd) -> Usd {
         let part = Usd(mul_div_floor(change.0, self.value.0, self.whole.0));
         (self.value, self.whole) = (self.value - part, self.whole - change);
         part
@@ -409,7 +409,11 @@ impl Custody<'_> {
         };
         if sharer.change <= Usd::ZERO {
             // The other side of a bankrupt has gone without what was forgiven, and must not pay it too.
-            let refund = (-sharer.change).min(write_downs.owed_to(id)) - sharer.forgiven;
+            let (due, claim) = (-sharer.change, write_downs.owed_to(id));
+            let refund = match self.shared.version.has(Change::BankruptsPassOnWriteDowns) {
+                true => (due - sharer.forgiven).min(claim),
+                false => due.min(claim) - sharer.forgiven,
+            };
             return -refund.max(Usd::ZERO);
         }
         // A position that the sweep has cut may have won less.

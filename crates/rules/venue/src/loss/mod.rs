@@ -2,7 +2,8 @@
 //! `sweep` closes bankrupt accounts, and `liquidation` attends to the rest. Accounts plan each
 //! close (`closing`), and `rounds` takes many to the book together. What is left goes to the `fund`
 //! (`backstop`), and then to opposite holders (`deleveraging`). What the fund cannot bear ends in a
-//! `write_down`, whose `corrections` follow as marks in doubt return.
+//! `write_down`, whose `corrections` follow as marks in doubt return. A bankrupt's claim to have one
+//! repaid goes to its counterparties (`passing`).
 
 pub(crate) mod backstop;
 mod closing;
@@ -17,6 +18,7 @@ pub(crate) mod liquidation;
 mod margin_calls;
 mod margin_to_free;
 mod overtime;
+mod passing;
 pub(crate) mod proceeds;
 pub(crate) mod review;
 mod rounds;

@@ -338,7 +338,8 @@ impl Venue {
         loop {
             let mut closings = std::mem::take(&mut self.sweep.closings);
             while !closings.is_empty() && !budget.is_spent() {
-                self.exchange().close_off_book(context, &mut closings, budget);
+                let borne = self.exchange().close_off_book(context, &mut closings, budget);
+                self.custody().pass_on(context, borne, closings.is_empty());
             }
             self.sweep.closings = closings;
             self.review_touched(context);
@@ -352,6 +353,11 @@ impl Venue {
                 self.traders.queues.swept.awaiting.remove(&id);
                 self.account_mut(id).touch();
                 self.review_touched(context);
+            }
+            if !self.traders.queues.swept.queue.is_empty()
+                && !self.custody().repay_before_bankruptcy(context, budget)
+            {
+                return false;
             }
             let (trader, fund) =
                 (self.traders.queues.swept.queue.first(), self.first_doubled_short());
@@ -444,6 +450,7 @@ impl Venue {
             self.note_bankruptcy(id, solvency);
             closings.extend(own);
         }
+        self.custody().begin_passing(&closings);
         self.sweep.closings = closings;
     }
 

@@ -4,10 +4,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledger::Context;
-use wire::{CashReason, Event, MarketId, Price, Rate, Size, Span, Stamp, Usd};
+use wire::{CashReason, Change, Event, MarketId, Price, Rate, Size, Span, Stamp, Usd};
 
 use super::corrections::Corrections;
 use super::fund::Reckoned;
+use super::passing::Passing;
 use crate::Venue;
 use crate::budget::{Budget, VISITS_PER_STEP};
 use crate::math::{mul_div_ceil, mul_div_floor, share_floor};
@@ -33,6 +34,9 @@ pub(crate) struct WriteDowns {
     round: Option<Round>,
     repayment: Option<Repayment>,
     pub corrections: Corrections,
+    /// [`stored`](crate::stored) saves it.
+    #[borsh(skip)]
+    pub passing: Passing,
 }
 
 /// A write-down goes round all accounts twice: to add up their gains, and to take its share.
@@ -87,6 +91,14 @@ impl WriteDowns {
     pub fn make_repayment_due(&mut self) {
         if self.total > Usd::ZERO {
             self.repayment.get_or_insert(Repayment::Due);
+        }
+    }
+
+    /// Moves a claim to repayment. The fund owes itself nothing.
+    pub(super) fn pass(&mut self, from: AccountId, to: AccountId, value: Usd) {
+        self.add(from, -value);
+        if to != FUND {
+            self.add(to, value);
         }
     }
 
@@ -242,6 +254,16 @@ impl Custody<'_> {
             self.repay(context, budget);
         }
         !has_begun(self)
+    }
+
+    /// The same before a bankruptcy, which could pass a claim between the paid and the unpaid.
+    pub(super) fn repay_before_bankruptcy(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+    ) -> bool {
+        !self.shared.version.has(Change::BankruptsPassOnWriteDowns)
+            || self.finish_repayment(context, budget)
     }
 
     /// Starts or continues a repayment. One that has begun is finished, so that all get the same share.

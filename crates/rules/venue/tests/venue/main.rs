@@ -38,6 +38,7 @@ mod orders;
 mod outages;
 mod overlapping_doubts;
 mod overtime;
+mod passed_claims;
 mod payouts;
 mod phantoms;
 mod phases;
