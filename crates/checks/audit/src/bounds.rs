@@ -66,7 +66,7 @@ impl Knowledge {
         let declared = link.bound.unwrap_or_default();
         let pair = |upper: Height| {
             // An estimate can fall, as more reporters are heard.
-            let height = if upper.is_unmeasured() { 0 } else { upper.0.saturating_sub(3) };
+            let height = if upper != upper.for_ends() { 0 } else { upper.0.saturating_sub(3) };
             Pair { height: Height(height), echo: at.stamp }
         };
         Self {
@@ -150,7 +150,7 @@ impl Knowledge {
             age.map_or("unknown".to_owned(), |age| age.to_string())
         );
         let now = if upper.is_some_and(Height::is_unmeasured) { now.after(missed) } else { now };
-        let upper = upper.map(Height::estimate);
+        let upper = upper.map(Height::for_ends);
         let Some(upper) = upper.filter(|_| !self.declared.is_retired()) else { return };
         let least = self.pairs().map(|pair| pair.upper(now, protocol.pace).max(proven)).min();
         require!(

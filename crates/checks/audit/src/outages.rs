@@ -139,6 +139,18 @@ impl Outages {
         for event in &record.effects.events {
             let Event::Bound { ledger, bound } = event else { continue };
             let before = self.estimates.remove(ledger);
+            let keeps_estimate =
+                bound.is_retired() || bound.upper != bound.upper.map(Height::for_ends);
+            require!(
+                out,
+                keeps_estimate
+                    || before.is_none()
+                    || !record.block.proofs.is_empty()
+                    || !record.block.version.has(Change::UnansweredLiensKeepTheirEnds),
+                BoundUnproven,
+                "the bound on {} dropped its estimate, although that link has not answered",
+                out.name(*ledger)
+            );
             let Some(upper) = bound.upper.filter(|it| it.is_unmeasured()) else { continue };
             self.estimates.insert(*ledger, upper);
             let Some((before, heights)) = before.zip(heights) else { continue };

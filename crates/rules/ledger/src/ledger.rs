@@ -507,7 +507,9 @@ impl<R: Rules> Ledger<R> {
             Downtime::Unknown if self.rules.can_time_an_outage() => Downtime::Estimated,
             downtime => downtime,
         };
-        self.links.iter_mut().for_each(|link| link.begin_block(now.term, elapsed, for_links));
+        self.links
+            .iter_mut()
+            .for_each(|link| link.begin_block(now.term, elapsed, for_links, block.version));
         downtime
     }
 

@@ -6,8 +6,8 @@
 //! height from above by this ledger's clock alone.
 //!
 //! That clock may miss time for which this ledger's machines were off. Until a new echo comes, the
-//! bound is then past every expiry, and for a while it also holds the wall clocks' estimate, to which
-//! is added the time that the reporters' clocks show to have gone uncounted.
+//! bound is then past every expiry. It also holds the wall clocks' estimate, to which is added the time
+//! that the reporters' clocks show to have gone uncounted. Lapses go by that for a while, and liens' ends always.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wire::{
@@ -39,6 +39,8 @@ enum Pair {
     InDoubt(Height, Echo, Doubt),
     /// The same, and the reporters' clocks show that this much did.
     Timed(Height, Echo, Doubt, Span),
+    /// Either, from version 7, once the doubt has no time left.
+    Unanswered(Height, Echo, Doubt, Span),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -61,23 +63,34 @@ impl Pair {
             Self::None => None,
             Self::Measured(height, echo)
             | Self::InDoubt(height, echo, _)
-            | Self::Timed(height, echo, ..) => Some((height, echo)),
+            | Self::Timed(height, echo, ..)
+            | Self::Unanswered(height, echo, ..) => Some((height, echo)),
         }
     }
 
     fn doubt(self) -> Option<Doubt> {
         match self {
             Self::None | Self::Measured(..) => None,
-            Self::InDoubt(_, _, doubt) | Self::Timed(_, _, doubt, _) => Some(doubt),
+            Self::InDoubt(_, _, doubt)
+            | Self::Timed(_, _, doubt, _)
+            | Self::Unanswered(_, _, doubt, _) => Some(doubt),
         }
     }
 
     fn uncounted(self) -> Span {
-        if let Self::Timed(.., uncounted) = self { uncounted } else { Span(0) }
+        match self {
+            Self::Timed(.., uncounted) | Self::Unanswered(.., uncounted) => uncounted,
+            _ => Span(0),
+        }
     }
 
-    fn in_doubt((height, echo): (Height, Echo), doubt: Doubt, uncounted: Span) -> Self {
+    fn is_unanswered(self) -> bool {
+        matches!(self, Self::Unanswered(..))
+    }
+
+    fn in_doubt(self, (height, echo): (Height, Echo), doubt: Doubt, uncounted: Span) -> Self {
         match uncounted {
+            _ if self.is_unanswered() => Self::Unanswered(height, echo, doubt, uncounted),
             Span(0) => Self::InDoubt(height, echo, doubt),
             _ => Self::Timed(height, echo, doubt, uncounted),
         }
@@ -87,7 +100,14 @@ impl Pair {
 impl HeightBound {
     /// Begins a block of `term` that is stamped `elapsed` after the last. The wall clocks' estimate is kept
     /// for as long as the grace that follows an outage, which a further outage neither renews nor uses up.
-    pub fn pass(&mut self, term: u64, elapsed: Span, downtime: Downtime, protocol: &Protocol) {
+    pub fn pass(
+        &mut self,
+        term: u64,
+        elapsed: Span,
+        downtime: Downtime,
+        protocol: &Protocol,
+        version: Version,
+    ) {
         let ran = if elapsed > protocol.stale_after { 0 } else { elapsed.0 };
         let doubt =
             self.pair.doubt().map(|it| Doubt { left: Span(it.left.0.saturating_sub(ran)), ..it });
@@ -97,8 +117,14 @@ impl HeightBound {
             Downtime::Estimated => Some(Doubt { term, left: grace }),
             Downtime::Unknown => Some(Doubt { term, left: Span(0) }),
         };
-        if let Some((pair, doubt)) = self.pair.get().zip(doubt) {
-            self.pair = Pair::in_doubt(pair, doubt, self.pair.uncounted());
+        if let Some(((height, echo), doubt)) = self.pair.get().zip(doubt) {
+            let uncounted = self.pair.uncounted();
+            self.pair = match doubt.left {
+                Span(0) if version.has(Change::UnansweredLiensKeepTheirEnds) => {
+                    Pair::Unanswered(height, echo, doubt, uncounted)
+                }
+                _ => self.pair.in_doubt((height, echo), doubt, uncounted),
+            };
         }
     }
 
@@ -106,7 +132,7 @@ impl HeightBound {
         if let Some((pair, doubt)) = self.pair.get().zip(self.pair.doubt()) {
             let of_earlier_outages = self.pair.uncounted().0.saturating_sub(before.0);
             self.pair =
-                Pair::in_doubt(pair, doubt, Span(of_earlier_outages.saturating_add(after.0)));
+                self.pair.in_doubt(pair, doubt, Span(of_earlier_outages.saturating_add(after.0)));
         }
     }
 
@@ -166,7 +192,7 @@ impl HeightBound {
         let (height, echo) = (checkpoint.height, Echo { term: 0, ..echo });
         let pair = match self.pair.doubt() {
             // This echo may be from before the outage too.
-            Some(doubt) => Pair::in_doubt((height, echo), doubt, self.pair.uncounted()),
+            Some(doubt) => self.pair.in_doubt((height, echo), doubt, self.pair.uncounted()),
             None => Pair::Measured(height, echo),
         };
         let lower = Self { pair, ..*self };
@@ -185,6 +211,7 @@ impl HeightBound {
         let counted = self.pair.get().map(|it| run_on(it, &corrected, protocol).max(self.seen));
         let upper = counted.map(|height| match self.pair.doubt().map(|it| it.left) {
             None => height,
+            Some(_) if self.pair.is_unanswered() => height.unanswered(),
             Some(Span(0)) => height.plus(protocol.heights_ceil(LIEN_LIFE_MAX)),
             Some(_) => height.unmeasured(),
         });

@@ -188,8 +188,8 @@ impl Link {
     }
 
     /// Begins a block of `term` that is stamped `elapsed` after the last.
-    pub fn begin_block(&mut self, term: u64, elapsed: Span, downtime: Downtime) {
-        self.bound.pass(term, elapsed, downtime, &self.protocol);
+    pub fn begin_block(&mut self, term: u64, elapsed: Span, downtime: Downtime, version: Version) {
+        self.bound.pass(term, elapsed, downtime, &self.protocol, version);
     }
 
     /// The time that went uncounted in the last outage is now put at `after`, and no longer at `before`.

@@ -9,14 +9,14 @@
 //!
 //! Nearly every holding is all live, at a sure price, and so needs no classifying.
 
-use wire::{Amount, Overtime, Price, Usd};
+use wire::{Amount, Height, Price, Usd};
 
 use crate::math::{mul_div_floor, worth_floor};
 use crate::scopes::{AccountMut, AccountRef};
 use crate::standing::{Range, Standing};
 use crate::state::claims::Place;
 use crate::state::holding::Holding;
-use crate::state::links::{Phase, Staging};
+use crate::state::links::Phase;
 use crate::state::listings::AssetState;
 use crate::state::permits::Excuse;
 
@@ -226,8 +226,7 @@ impl<'a> AccountRef<'a> {
         let in_overtime = |holding: &Holding| {
             let (staging, links) = (holding.staging(), &self.shared.links);
             let [.., unended] = links.thresholds(staging);
-            let [.., unexpired] =
-                links.thresholds(Staging { overtime: Overtime::default(), ..staging });
+            let unexpired = staging.upper.map_or(Height(0), |it| it.estimate().plus(1));
             self.claims.tally(self.id, holding.asset, unended..unexpired).0.seized_value
         };
         let waiting =
@@ -239,6 +238,7 @@ impl<'a> AccountRef<'a> {
     pub(crate) fn excused_claims(&self, holding: &Holding) -> Amount {
         match self.link(holding).excuses {
             Excuse::Nothing => Amount::ZERO,
+            Excuse::Unexpired if self.link(holding).is_unanswered => Amount::ZERO,
             Excuse::Unexpired => holding[Phase::Lapsed].claimed,
             Excuse::All => holding.lapsed(),
         }
@@ -246,9 +246,10 @@ impl<'a> AccountRef<'a> {
 
     /// Whether the lapsed claim at `place` is one of those.
     pub(crate) fn is_excused(&self, place: Place) -> bool {
-        match self.shared.links[place.ledger].excuses {
+        let link = &self.shared.links[place.ledger];
+        match link.excuses {
             Excuse::Nothing => false,
-            Excuse::Unexpired => !self.shared.may_have_ended(place),
+            Excuse::Unexpired => !link.is_unanswered && !self.shared.may_have_ended(place),
             Excuse::All => true,
         }
     }

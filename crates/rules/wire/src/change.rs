@@ -39,6 +39,8 @@ changes! {
     V7 {
         /// A bankrupt's claim to repayment passes to those who bear its loss.
         BankruptsPassOnWriteDowns,
+        /// A link that stays away after a power cut lapses every claim, and leaves each lien its own end.
+        UnansweredLiensKeepTheirEnds,
     }
 
     // The collateral ledger and its gate.

@@ -129,6 +129,7 @@ impl Bound {
 
 /// Far above any real height, and small enough that a sum with one is exact in JSON.
 const UNMEASURED: u64 = 1 << 52;
+const UNANSWERED: u64 = 1 << 51;
 
 impl Height {
     /// The upper bound after an outage that only wall clocks have timed, if this is their estimate. It
@@ -146,6 +147,22 @@ impl Height {
     #[inline]
     pub fn is_unmeasured(self) -> bool {
         self.0 / UNMEASURED == 1
+    }
+
+    /// The upper bound once no credit may rest on this estimate any longer, so that every claim has lapsed.
+    pub fn unanswered(self) -> Self {
+        self.plus(UNANSWERED)
+    }
+
+    #[inline]
+    pub fn is_unanswered(self) -> bool {
+        self.0 / UNANSWERED == 1
+    }
+
+    /// The height that liens' ends go by: the estimate, even in an [unanswered](Self::unanswered) bound.
+    #[inline]
+    pub fn for_ends(self) -> Self {
+        if self.is_unanswered() { Self(self.0 - UNANSWERED) } else { self.estimate() }
     }
 }
 

@@ -243,7 +243,8 @@ impl Venue {
 
     /// Whether a grace excuses a lapsed claim, or a seizure, on a lien with this expiry.
     pub(super) fn is_excused(&self, lien: LienId, expiry: Height, lean: Lean) -> bool {
-        let may_have_expired = self.world.scene.may_have_expired(lien, expiry);
+        let may_have_expired = self.world.scene.may_have_expired(lien, expiry)
+            || self.world.scene.bound(lien.ledger).upper.is_some_and(Height::is_unanswered);
         (self.is_in_grace(lien.ledger) || lean == Lean::Maybe && self.lapses.graces_unknown)
             && (!may_have_expired
                 || !self.is_v3()

@@ -213,7 +213,7 @@ impl Scene {
 
     /// Whether the lien may have ended. After an outage that nothing measured, this goes by the estimate.
     pub fn may_have_expired(&self, lien: LienId, expiry: Height) -> bool {
-        self.bound(lien.ledger).upper.map(Height::estimate) >= Some(self.end(lien, expiry))
+        self.bound(lien.ledger).upper.map(Height::for_ends) >= Some(self.end(lien, expiry))
     }
 
     /// The collateral ledgers.
@@ -264,12 +264,13 @@ impl Valuer<'_> {
     /// How many heights a claim's lien surely has left before its end.
     pub fn heights_left(self, claim: &Held) -> u64 {
         let upper = self.scene.bound(claim.lien.ledger).upper.unwrap_or_default();
-        upper.estimate().until(self.scene.end(claim.lien, claim.expiry))
+        upper.for_ends().until(self.scene.end(claim.lien, claim.expiry))
     }
 
     /// Whether a lien may end within a seizure window. With no overtime, that is from its lapse.
     pub fn is_near_end(self, lien: LienId, expiry: Height) -> bool {
-        self.stage(lien, self.scene.end(lien, expiry)) == Stage::Lapsed
+        let (end, window) = (self.scene.end(lien, expiry), self.world.protocol.window());
+        self.scene.bound(lien.ledger).upper.is_some_and(|it| it.for_ends().until(end) <= window)
     }
 
     pub fn has_lapsed_claim(self, book: &Book) -> bool {

@@ -67,7 +67,7 @@ impl Venue {
 
     fn last_lapsed(&self, ledger: LedgerId) -> Height {
         let upper = self.world.scene.bound(ledger).upper;
-        upper.map_or(Height(0), |it| it.estimate().plus(self.world.protocol.window()))
+        upper.map_or(Height(0), |it| it.for_ends().plus(self.world.protocol.window()))
     }
 
     /// Ends a block. The venue has served a lapse after `blocks_max` blocks that were `idle`.
@@ -148,7 +148,7 @@ impl Venue {
     ) -> Wide {
         // It counts while the lapse of another lien that may have expired is being served.
         let has_no_turn = |ledger| {
-            let upper = self.world.scene.bound(ledger).upper.map(Height::estimate);
+            let upper = self.world.scene.bound(ledger).upper.map(Height::for_ends);
             self.seals.sealed.get(&ledger).copied() >= upper
         };
         let is_unreliable = |it @ &&(Seizure { lien, .. }, expiry): &&(Seizure, Height)| {

@@ -215,3 +215,18 @@ fn a_price_outside_four_evenly_split_reports_is_found() {
         assert!(report.to_string().contains(&finding), "{report}");
     }
 }
+
+#[test]
+fn a_bound_that_drops_its_estimate_before_the_link_answers_is_found() {
+    let mut world = World::found(Span::hours(1));
+    world.relayed[0] = (false, false);
+    world.power_cut(Downtime::Estimated, Span(0));
+    while !world.venue.link(FIRST).bound(&world.venue.now).upper.unwrap().is_unanswered() {
+        world.pass(1);
+    }
+    assert_eq!(world.tape.audit().violations, []);
+    let life = Protocol::default().heights_ceil(LIEN_LIFE_MAX);
+    change!(world.tape, VENUE, Event::Bound { bound: Bound { upper: Some(upper), .. }, .. }
+        if upper.is_unanswered() => *upper = upper.for_ends().plus(life));
+    assert!(world.tape.audit().to_string().contains("dropped its estimate"));
+}

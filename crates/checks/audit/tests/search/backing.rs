@@ -365,7 +365,7 @@ impl Backing {
                 exposure.initial + exposure.unrealised.max(0.0) + reported_loss(scene, account);
             let may_be_late = |it: &&Seizure| {
                 let (ledger, end) = (it.lien.ledger, self.ends[&it.lien]);
-                let may_have_expired = books.bound(ledger).upper.map(Height::estimate) >= Some(end);
+                let may_have_expired = books.bound(ledger).upper.map(Height::for_ends) >= Some(end);
                 ledger != seizure.lien.ledger && books.is_down(ledger)
                     || it.id != seizure.id
                         && (may_have_expired || self.from_lapsed.contains(&it.id))

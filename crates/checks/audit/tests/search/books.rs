@@ -113,7 +113,7 @@ impl Books {
 
     /// How many heights a claim's lien surely has left before its end.
     pub fn heights_left(&self, claim: &Claim) -> u64 {
-        self.bound(claim.lien.ledger).upper.unwrap_or_default().estimate().until(self.end(claim))
+        self.bound(claim.lien.ledger).upper.unwrap_or_default().for_ends().until(self.end(claim))
     }
 
     pub fn end(&self, claim: &Claim) -> Height {

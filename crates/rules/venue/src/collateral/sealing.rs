@@ -73,7 +73,7 @@ impl AccountRef<'_> {
     /// Its claims whose liens may end within a seizure window.
     pub(crate) fn ending_claims(&self, holding: &Holding) -> Amount {
         let staging = holding.staging();
-        if holding.lapsed() == Amount::ZERO || staging.overtime.heights == 0 {
+        if holding.lapsed() == Amount::ZERO || staging.lapses_are_endings() {
             return holding.lapsed();
         }
         let ending = Height(0)..self.shared.links.ending_below(staging);

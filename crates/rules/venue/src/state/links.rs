@@ -43,6 +43,13 @@ pub(crate) struct Staging {
     pub overtime: Overtime,
 }
 
+impl Staging {
+    /// Whether every claim that has lapsed is ending.
+    pub fn lapses_are_endings(self) -> bool {
+        self.overtime.heights == 0 && !self.upper.is_some_and(Height::is_unanswered)
+    }
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(init = work_out_permits)]
 pub(crate) struct Links {
@@ -227,6 +234,7 @@ impl Links {
             is_briefly_stale: !bound.fresh
                 && self.awaited.staleness(ledger).is_brief(self.stale_limits()),
             is_unheard: health == Health::Dark || may_yet_answer,
+            is_unanswered: bound.upper.is_some_and(Height::is_unanswered),
             excuses: match grace {
                 Span(0) => Excuse::Nothing,
                 _ if may_yet_answer || may_be_mistimed => Excuse::All,
@@ -323,7 +331,7 @@ impl Links {
     /// The least expiry of a lien that surely has over a window left before its end. The claims below it
     /// are *ending*, and can wait for nothing. Without overtime those are all that have lapsed.
     pub fn ending_below(&self, Staging { upper, overtime }: Staging) -> Height {
-        let last = |upper: Height| overtime.ended_by(upper.estimate().plus(self.leads[1]));
+        let last = |upper: Height| overtime.ended_by(upper.for_ends().plus(self.leads[1]));
         upper.map_or(Height(0), |upper| last(upper).plus(1))
     }
 
@@ -333,14 +341,13 @@ impl Links {
     pub fn thresholds(&self, Staging { upper, overtime }: Staging) -> [Height; 3] {
         let Some(upper) = upper else { return [Height(0); 3] };
         let [backing, expiring, lapsed] = self.leads;
-        let estimate = upper.estimate();
-        let ended = overtime.ended_by(estimate.plus(lapsed));
-        [upper.plus(backing + 1), estimate.plus(expiring + 1), ended.plus(1)]
+        let ended = overtime.ended_by(upper.for_ends().plus(lapsed));
+        [upper.plus(backing + 1), upper.estimate().plus(expiring + 1), ended.plus(1)]
     }
 
     /// The upper bound that seizures go by. After a power cut it is the wall clocks' estimate.
     pub fn estimate(&self, ledger: LedgerId) -> Option<Height> {
-        self.bound(ledger).upper.map(Height::estimate)
+        self.bound(ledger).upper.map(Height::for_ends)
     }
 
     /// The phase of a lien. Without a bound it is `Backing`, though it counts nothing.

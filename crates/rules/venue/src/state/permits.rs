@@ -38,6 +38,8 @@ pub(crate) struct LinkStatus {
     pub is_briefly_stale: bool,
     /// Whether it has yet to answer, so that its claims may only seem to have lapsed.
     pub is_unheard: bool,
+    /// Whether no position may rest any longer on the estimate that says its liens have not ended.
+    pub is_unanswered: bool,
     pub excuses: Excuse,
 }
 

@@ -61,6 +61,60 @@ fn a_claim_is_warned_of_half_a_window_before_it_lapses_after_a_power_cut() {
     assert_eq!(world.account(ANN).positions, []);
 }
 
+fn set_status(world: &mut World, status: MarketStatus) {
+    world.operate_venue(Operation::SetMarketStatus { market: BTC, status }).unwrap();
+}
+
+#[test]
+fn a_link_that_stays_away_after_a_power_cut_forces_no_sale_and_frees_no_debtor() {
+    for overtime in [None, Some(Span(0))] {
+        let mut world = World::of(&Deployment { overtime, ..terms(1) });
+        world.ann_buys(100);
+        start_again(&mut world, Span::seconds(3));
+        wait(&mut world, 5);
+        set_status(&mut world, MarketStatus::Halted);
+        wait(&mut world, 1_000);
+        world.reload_venue();
+        assert_eq!((claim_and_positions(&world), world.risk().seizures), ((false, 1), 0));
+        world.mark = 70;
+        set_status(&mut world, MarketStatus::Open);
+        wait(&mut world, 3);
+        world.relay();
+        assert!(world.cash(BOB) > usd(2_900), "the short has {}", world.cash(BOB));
+        assert!(world.free(ANN) + world.locked(ANN) <= salt(12_000));
+        world.assert_sound();
+    }
+}
+
+#[test]
+fn such_a_lien_still_makes_its_last_seizure_when_the_estimate_nears_its_end() {
+    let mut world = trading();
+    start_again(&mut world, Span::seconds(3));
+    wait(&mut world, 5);
+    set_status(&mut world, MarketStatus::Halted);
+    wait(&mut world, 1_000);
+    let end = world.holdings(ANN).liens[0].end.unwrap_or(world.holdings(ANN).liens[0].expiry);
+    let left = Span(world.home.now.height.until(end) * PACE.0);
+    world.pass(Span(left.0 - Span::hours(1).0));
+    wait(&mut world, 1_000);
+    assert_eq!(world.risk().seizures, 0);
+    wait(&mut world, 1_000);
+    assert!(!world.account(ANN).seizures.is_empty());
+}
+
+#[test]
+fn a_second_outage_excuses_such_claims_for_only_30_s() {
+    let mut world = trading();
+    start_again(&mut world, Span::seconds(3));
+    wait(&mut world, 5);
+    set_status(&mut world, MarketStatus::Halted);
+    wait(&mut world, 1_000);
+    world.pass(Span::seconds(60));
+    set_status(&mut world, MarketStatus::Open);
+    wait(&mut world, 32);
+    assert_eq!(world.account(ANN).positions, []);
+}
+
 #[test]
 fn a_lien_that_may_have_expired_by_the_wall_clocks_too_is_excused_for_only_30_s() {
     let mut world = trading();
