@@ -41,6 +41,8 @@ changes! {
         BankruptsPassOnWriteDowns,
         /// A link that stays away after a power cut lapses every claim, and leaves each lien its own end.
         UnansweredLiensKeepTheirEnds,
+        /// A grace holds up a write-down for only the wait that follows an outage.
+        GracesDelayWriteDownsBriefly,
     }
 
     // The collateral ledger and its gate.

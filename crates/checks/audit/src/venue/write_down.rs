@@ -6,6 +6,7 @@ use wire::*;
 
 use super::Venue;
 use super::account::{Book, Holding};
+use super::links::Lean;
 use super::margin::Scene;
 use crate::Map;
 use crate::report::{Findings, require};
@@ -100,8 +101,9 @@ impl Venue {
         let spaced =
             self.write_downs.last.replace(began).is_none_or(|last| began.since(last) >= SPACING)
                 || takes_proceeds && took_all_gains && is_own_pause;
-        let allowed =
-            spaced && !self.is_in_any_grace() && (self.sweep.pause.is_none() || is_own_pause);
+        let allowed = spaced
+            && !self.grace_delays_write_downs(Lean::Surely)
+            && (self.sweep.pause.is_none() || is_own_pause);
         require!(
             out,
             allowed,
@@ -114,6 +116,13 @@ impl Venue {
         if self.version.has(Change::WriteDownsAreCorrected) {
             self.note_shares(began, error);
         }
+    }
+
+    fn grace_delays_write_downs(&self, lean: Lean) -> bool {
+        let in_grace = self.is_in_any_grace() || lean == Lean::Maybe && self.may_be_in_grace();
+        in_grace
+            && (self.follows_outage(lean)
+                || !self.version.has(Change::GracesDelayWriteDownsBriefly))
     }
 
     fn waits_for_marks(&self) -> bool {
@@ -243,7 +252,8 @@ impl Venue {
     /// Notices a deficit that is left for later traders.
     pub(super) fn watch_deficit(&mut self, out: &mut Findings) {
         let awaits_prices = self.may_await_a_price() && self.version.has(Change::LossesAwaitPrices);
-        if self.sweep.pause.is_some() || self.may_be_in_grace() || awaits_prices {
+        if self.sweep.pause.is_some() || self.grace_delays_write_downs(Lean::Maybe) || awaits_prices
+        {
             self.write_downs.looks_in_deficit = 0;
         } else if self.now.stamp >= self.write_downs.next_look {
             self.write_downs.next_look = self.now.stamp.after(LOOK_INTERVAL);

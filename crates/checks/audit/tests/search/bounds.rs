@@ -627,7 +627,9 @@ impl Bounds {
             doubts.any(|it| matches!(it, Some(Doubt::Suspect { .. } | Doubt::Old)))
         });
         let wait = Span::seconds(if may_wait { 80 } else { 0 });
-        if is_paused || wrote_down || !self.graces.is_empty() || !(has_gains && is_large) {
+        let may_answer = self.now.since(self.came_back).0 < self.protocol.seizure_window.0 / 10;
+        let awaits_links = !self.graces.is_empty() && (may_answer || self.version < Version::V7);
+        if is_paused || wrote_down || awaits_links || !(has_gains && is_large) {
             self.sound_at = self.now;
         }
         let age = self.now.since(self.sound_at);

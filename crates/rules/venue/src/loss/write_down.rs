@@ -189,9 +189,13 @@ impl Custody<'_> {
     }
 
     /// A loss may yet be made good by a price, by what waits on a link, by held units that the venue keeps, or
-    /// by the operators' charges.
+    /// by the operators' charges. Newcomers go on trading in a grace, so a link is not awaited for all of one.
     fn may_write_down(&self) -> bool {
-        self.shared.permits().settle
+        let permits = self.shared.permits();
+        let links_had_time = permits.settle
+            || permits.act_on_lapses
+                && self.shared.version.has(Change::GracesDelayWriteDownsBriefly);
+        links_had_time
             && !self.shared.awaits_a_price()
             && !self.treasury.shortfalls.has_debts()
             && !self.treasury.has_held_units_to_settle(self.shared)

@@ -10,7 +10,7 @@ use wire::{LedgerId, Refusal};
 pub(crate) struct Permits {
     /// Liquidating solvent accounts, and closing positions or dropping claims for a lapse.
     pub close_by_force: bool,
-    /// Attending to an account that is not deep in breach with its lapsed claims counted.
+    /// Attending to an account that is not deep in breach with its lapsed claims counted, and write-downs.
     pub act_on_lapses: bool,
     /// Liquidating an account that is not deep in breach.
     pub liquidate_early: bool,
@@ -20,7 +20,7 @@ pub(crate) struct Permits {
     pub release: bool,
     /// Stops, the fund's unwinding, repayments and calls, which would take an awaited link for lost.
     pub rely_on_links: bool,
-    /// Settlements and write-downs.
+    /// Settlements, and before version 7 write-downs.
     pub settle: bool,
     /// Seizing a lapsed claim without a current price.
     pub seize_unpriced: bool,

@@ -106,7 +106,7 @@ fn a_small_deficit_or_a_second_within_a_minute_is_left_to_the_cut() {
 }
 
 #[test]
-fn nothing_is_written_down_in_the_grace_after_an_outage() {
+fn nothing_is_written_down_while_a_link_has_time_to_answer_after_an_outage() {
     let mut desk = usual().with_a_pool_of_ferro();
     desk.set_link(USD2, false);
     desk.prices[FERRO.index()] = n("0.6");
@@ -116,6 +116,20 @@ fn nothing_is_written_down_in_the_grace_after_an_outage() {
     desk.set_link(USD2, true);
     desk.tick();
     assert_eq!(desk.risk().written_down, n("75000"));
+}
+
+#[test]
+fn the_rest_of_a_grace_leaves_no_loss_to_a_newcomer() {
+    let mut desk = usual().with_a_pool_of_ferro();
+    desk.set_link(USD2, false);
+    desk.block_after(Span::seconds(3), vec![]);
+    desk.price(FERRO, "0.6");
+    desk.wait(Span::seconds(31));
+    desk.join(&[('W', USD, "1000000"), ('L', USD, "1000000")]);
+    hand_over(&mut desk, 'L', 'W', 100_000);
+    desk.set_link(USD2, true);
+    desk.wait(minutes(2));
+    assert_eq!(['E', 'W'].map(|it| desk.account(it).written_down), ["75000", "0"].map(n));
 }
 
 #[test]
