@@ -34,12 +34,14 @@ impl Custody<'_> {
             self.traders.accounts.find(&to).is_some() || !to.is_sub_account(),
             "the destination has no account here; lock collateral for it first",
         )?;
+        let kept = self.kept_for_corrections(source);
         let mut owner = self.traders.account_mut(self.shared, source);
         let owner = owner.staged();
         owner.check_withdrawal(self.treasury, value)?;
         // A late seizure is reversed, which would leave the debt here and the cash elsewhere.
         let unconfirmed: Usd = owner.account.holdings.iter().map(Holding::seized_value).sum();
-        let available = owner.last_standing().exposure.net_cash(owner.account.cash) - unconfirmed;
+        let available =
+            owner.last_standing().exposure.net_cash(owner.account.cash) - unconfirmed - kept;
         if value > available {
             return Err(Refusal::CashShort { needed: value, available: available.max(Usd::ZERO) });
         }

@@ -43,6 +43,8 @@ changes! {
         UnansweredLiensKeepTheirEnds,
         /// A grace holds up a write-down for only the wait that follows an outage.
         GracesDelayWriteDownsBriefly,
+        /// A transfer leaves behind the cash that a pending correction could take.
+        TransfersAwaitCorrections,
     }
 
     // The collateral ledger and its gate.

@@ -182,6 +182,25 @@ impl Venue {
         }
     }
 
+    /// The least of an account's cash that a transfer must leave for the pending corrections.
+    pub(super) fn kept_for_corrections(&self, account: Key) -> Wide {
+        // One that has no claim may have closed and lost its share.
+        let given = self.write_downs.given_by(account);
+        let is_known = given > ZERO && self.knows_proceeds() && !self.corrections.has_gaps;
+        if !is_known || !self.version.has(Change::TransfersAwaitCorrections) {
+            return ZERO;
+        }
+        let gain =
+            self.world.now().standing(self.book(account)).balance() - self.proceeds.of(account);
+        let kept = |pending: &Pending| {
+            let own = pending.shares.get(&account)?;
+            let most =
+                (own.balance - own.proceeds - own.given).min(self.write_downs.owed() - given);
+            Some(most.min(gain) - pending.rounding * Wide(8))
+        };
+        self.corrections.pending.iter().filter_map(kept).fold(ZERO, Wide::max)
+    }
+
     pub(super) fn start_correction(
         &mut self,
         markets: &[MarketId],

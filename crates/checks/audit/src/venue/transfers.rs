@@ -39,6 +39,13 @@ impl Venue {
             UnbackedPayout,
             "a transfer left {account} ${left} of sure cash"
         );
+        let kept = self.kept_for_corrections(account);
+        require!(
+            out,
+            kept == ZERO || left >= kept,
+            WrongWriteDown,
+            "a transfer left {account} ${left}, and a correction could take ${kept}"
+        );
         self.require_withdrawable(account, "a transfer", Check::UnbackedPayout, out);
         self.use_credit(account);
         self.expect_cash(account, value);

@@ -10,7 +10,11 @@ use crate::world::*;
 
 /// "short" has won 1,000, and has been written down by 300. "holder" is long 100 against it, in a halt.
 fn written_down() -> World {
-    let mut world = World::found_with(Version::CURRENT, |deployment| {
+    written_down_in(Version::CURRENT, |_| {})
+}
+
+fn written_down_in(version: Version, before_the_halt: impl FnOnce(&mut World)) -> World {
+    let mut world = World::found_with(version, |deployment| {
         for market in &mut deployment.markets {
             (market.taker_fee, market.maker_fee) = (Rate::ZERO, Rate::ZERO);
         }
@@ -22,6 +26,7 @@ fn written_down() -> World {
     world.trade(&trader("holder"), &trader("long"), 100);
     world.run(VENUE, &trader("long"), Action::PayDebt { lien, value: None }).unwrap();
     world.pass(3);
+    before_the_halt(&mut world);
     halt(&mut world, MARKET);
     world.coin_price = Price::whole(7);
     move_to(&mut world, 95);
@@ -89,4 +94,26 @@ fn so_is_one_that_takes_too_much_or_from_a_newcomer() {
         "whose share changed by $0",
         |tape| change!(tape, VENUE, Event::Cash { account, .. } if *account == holder => *account = trader("new").public()),
     );
+}
+
+#[test]
+fn a_transfer_of_what_a_correction_could_take_is_caught() {
+    let (winner, sub) = (trader("short"), SubAccount::numbered(1).key(&trader("short").public()));
+    let mut world = written_down_in(Version::V6, |world| {
+        world.mint(DOLLARS, &winner, 1_000);
+        let upkeep = Upkeep::Lock { asset: DOLLARS, amount: Amount::whole(1_000), life: HOUR };
+        world.run(FIRST, &winner, Action::FundSubAccount { account: sub, upkeep }).unwrap();
+        world.lock(&trader("other"), DOLLARS, 100_000, HOUR);
+        world.pass(2);
+        world.trade(&winner, &trader("other"), 100);
+        move_to(world, 85);
+    });
+    let value = Usd::whole(750);
+    world
+        .run(VENUE, &winner, Action::TransferCash { from: winner.public(), to: sub, value })
+        .unwrap();
+    let mut tape = Tape { told: vec![], told_last: vec![], ..world.tape };
+    assert_eq!(tape.audit().violations, []);
+    tape.of(VENUE).next_back().unwrap().block.version = Version::V7;
+    assert!(tape.audit().to_string().contains("a correction could take"));
 }

@@ -399,6 +399,21 @@ impl Custody<'_> {
         }
     }
 
+    /// The most of an account's gain that a pending correction could take. A relative would owe none of it.
+    pub(crate) fn kept_for_corrections(&self, id: AccountId) -> Usd {
+        let (owner, write_downs) = (self.account(id), &self.treasury.write_downs);
+        let sharer = write_downs.corrections.sharer(id).filter(|it| it.key == owner.account.key);
+        let left = |it: &Share| it.takeable(Usd::ZERO).gains - it.given;
+        let Some(left) = sharer.and_then(|it| it.shares.iter().map(left).max()) else {
+            return Usd::ZERO;
+        };
+        let gain = owner.last_standing().balance - self.traders.queues.proceeds.of(id);
+        let kept = left.min(gain).min(write_downs.total() - write_downs.owed_to(id));
+        let applies =
+            kept > Usd::ZERO && self.shared.version.has(Change::TransfersAwaitCorrections);
+        if applies { kept } else { Usd::ZERO }
+    }
+
     /// An account gives no more than its present gain, or what the returning marks have just won it. So it
     /// cannot escape by passing that on beforehand.
     fn limited_change(&self, id: AccountId, returned: &Marks) -> Usd {

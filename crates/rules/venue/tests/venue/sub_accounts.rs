@@ -35,6 +35,24 @@ fn winner() -> Desk {
     desk
 }
 
+/// `W` seems to have won as much as `P`, at a dead mark, so each gives half of a loss of 2,750.
+#[test]
+fn a_transfer_leaves_behind_what_a_pending_correction_could_take() {
+    let mut desk = winner();
+    desk.join(&[('W', USD, "300000"), ('D', USD, "300000")]);
+    desk.cross_in(SOL, 'W', 'D', "975");
+    desk.report_marks(&["100", "110"]);
+    desk.marks.truncate(1);
+    desk.wait(Span::seconds(12));
+    desk.report_price(FERRO, "0.7");
+    let refusal = Refusal::CashShort { needed: n("8375"), available: n("7000") };
+    assert_eq!(send(&mut desk, sub(1), "8375"), Err(refusal));
+    send(&mut desk, sub(1), "7000").unwrap();
+    desk.marks.push(n("100"));
+    desk.wait(minutes(2));
+    assert_eq!(['P', 'W'].map(|it| desk.account(it).written_down), ["2750", "0"].map(n));
+}
+
 #[test]
 fn an_isolated_position_loses_only_its_own_collateral() {
     let (mut desk, isolated) = (usual(), SubAccount::isolated(BTC).key(&key('P')));
