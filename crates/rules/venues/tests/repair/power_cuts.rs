@@ -62,7 +62,7 @@ fn a_claim_is_warned_of_half_a_window_before_it_lapses_after_a_power_cut() {
 }
 
 fn set_status(world: &mut World, status: MarketStatus) {
-    world.operate_venue(Operation::SetMarketStatus { market: BTC, status }).unwrap();
+    world.operate_venue(Operation::SetMarketStatus { market: MarketId(0), status }).unwrap();
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn such_a_lien_still_makes_its_last_seizure_when_the_estimate_nears_its_end() {
     set_status(&mut world, MarketStatus::Halted);
     wait(&mut world, 1_000);
     let end = world.holdings(ANN).liens[0].end.unwrap_or(world.holdings(ANN).liens[0].expiry);
-    let left = Span(world.home.now.height.until(end) * PACE.0);
+    let left = Span(world.home.now.height.until(end) * terms(1).protocol.pace.0);
     world.pass(Span(left.0 - Span::hours(1).0));
     wait(&mut world, 1_000);
     assert_eq!(world.risk().seizures, 0);
