@@ -2,13 +2,10 @@
 
 use wire::{Amount, GateBooks, Key};
 
-use super::{Finding, LedgerFacts, listed};
+use super::{Finding, LedgerFacts, ServerRole, ServerState, listed};
 
 pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
-    // Until it has recovered, a restored gate has yet to burn what is short.
-    let Some(gate) = ledger.gate.as_ref().filter(|it| !it.progress.phase.is_recovering()) else {
-        return vec![];
-    };
+    let Some(gate) = &ledger.gate else { return vec![] };
     let units = |read: &dyn Fn(&GateBooks) -> Option<Amount>| {
         let in_words = |books: &GateBooks| {
             let held = ledger.supplies.iter().flatten().find(|it| it.asset.id == books.asset);
@@ -46,5 +43,31 @@ pub(super) fn check(ledger: &LedgerFacts) -> Vec<Finding> {
             "start each again, and read its log; a vault's withdrawals stop before its deposits do",
         )
     });
-    short.into_iter().chain(parked).chain(silent).collect()
+    // Until it has recovered, a restored gate has yet to burn what is short.
+    if gate.progress.phase.is_recovering() {
+        let waiting = ledger.reopening.is_none().then(|| {
+            Finding::warning(
+                "gate_recovering",
+                format!(
+                    "the gate of {name} has yet to recover from a restore, so nothing is redeemed"
+                ),
+                format!(
+                    "run its signers; `tidewater gate show --ledger {name}` says what it waits for"
+                ),
+            )
+        });
+        return waiting.into_iter().chain(silent).collect();
+    }
+    let servers = ledger.servers.servers.iter();
+    let observers = servers.filter(|it| it.role == ServerRole::Observer);
+    let is_uncopied = observers.clone().all(|it| it.state() != ServerState::Serving);
+    let uncopied = units(&|it| is_uncopied.then_some(it.unpaid)).map(|units| {
+        let addresses = Vec::from_iter(observers.map(|it| it.info.client_address.as_str()));
+        Finding::error(
+            "payments_wait",
+            format!("redemptions of {units} are not paid until an observer of {name} has them"),
+            format!("start the observers at {}", addresses.join(", ")),
+        )
+    });
+    short.into_iter().chain(uncopied).chain(parked).chain(silent).collect()
 }

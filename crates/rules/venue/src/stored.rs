@@ -23,6 +23,7 @@ impl BorshSerialize for Venue {
         (&treasury.settlement.sampling, &traders.queues.switches_in_outage).serialize(writer)?;
         traders.queues.first_round_ended.serialize(writer)?;
         if shared.version >= Version::V7 {
+            (shared.links.retired_uppers(), &traders.claims.rare.unreported).serialize(writer)?;
             treasury.write_downs.passing.serialize(writer)?;
         }
         Ok(())
@@ -51,6 +52,8 @@ impl BorshDeserialize for Venue {
             BorshDeserialize::deserialize_reader(reader)?;
         venue.traders.queues.first_round_ended = Option::deserialize_reader(reader)?;
         if version >= Version::V7 {
+            venue.shared.links.load_retired_uppers(Vec::deserialize_reader(reader)?);
+            venue.traders.claims.rare.unreported = BorshDeserialize::deserialize_reader(reader)?;
             venue.treasury.write_downs.passing = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(venue)

@@ -226,7 +226,8 @@ impl<'a> AccountRef<'a> {
         let in_overtime = |holding: &Holding| {
             let (staging, links) = (holding.staging(), &self.shared.links);
             let [.., unended] = links.thresholds(staging);
-            let unexpired = staging.upper.map_or(Height(0), |it| it.estimate().plus(1));
+            let unexpired =
+                staging.upper.map_or(Height(0), |it| it.estimate().plus(1)).max(unended);
             self.claims.tally(self.id, holding.asset, unended..unexpired).0.seized_value
         };
         let waiting =

@@ -15,6 +15,7 @@ use wire::{
 use crate::anchor::Anchor;
 use crate::execute::Head;
 use crate::metrics::Metrics;
+use crate::payments::Payments;
 use crate::pulls::Pulls;
 use crate::reports::Reports;
 use crate::stamps::Stamps;
@@ -44,6 +45,7 @@ pub struct Node {
     pub anchor: Anchor,
     pub stamps: Arc<Stamps>,
     pub reports: Reports,
+    pub payments: Payments,
     pub fingerprints: watch::Sender<fingerprint::Recent>,
     pub metrics: Arc<Metrics>,
 }
@@ -79,11 +81,6 @@ impl Node {
     /// Tells replication who holds each seat. It keeps the latest holders that it has heard of.
     pub fn seat(&self, replicas: &[ReplicaInfo]) {
         (0..).zip(replicas).for_each(|(seat, it)| self.consensus.replace(seat, config::member(it)));
-    }
-
-    /// Tells replication how much of the log its observers still need.
-    pub fn hold_log_for_observers(&self) {
-        self.consensus.hear_of_observers(self.reports.progress(&self.config.servers()));
     }
 
     pub fn not_leader(&self) -> Refusal {
