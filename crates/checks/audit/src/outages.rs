@@ -145,7 +145,11 @@ impl Outages {
                 out,
                 keeps_estimate
                     || before.is_none()
-                    || !record.block.proofs.is_empty()
+                    || record
+                        .block
+                        .proofs
+                        .iter()
+                        .any(|it| it.certificate.checkpoint.source == *ledger)
                     || !record.block.version.has(Change::UnansweredLiensKeepTheirEnds),
                 BoundUnproven,
                 "the bound on {} dropped its estimate, although that link has not answered",

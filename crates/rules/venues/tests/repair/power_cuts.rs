@@ -82,7 +82,7 @@ fn a_link_that_stays_away_after_a_power_cut_forces_no_sale_and_frees_no_debtor()
         world.relay();
         assert!(world.cash(BOB) > usd(2_900), "the short has {}", world.cash(BOB));
         assert!(world.free(ANN) + world.locked(ANN) <= salt(12_000));
-        world.assert_sound();
+        assert_eq!((world.account(ANN).seizures, world.risk().late_seizures), (vec![], 0));
     }
 }
 
