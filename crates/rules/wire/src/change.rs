@@ -39,7 +39,7 @@ changes! {
         OperationsEndFalls,
         /// A repair settles the held units whose seizures their ledger has forgotten.
         RepairsSettleLostHolds,
-        /// A retirement lapses every claim, and leaves each lien its own end.
+        /// A retirement lapses every claim, and leaves each lien its own end and the link its own lag.
         RetiredLiensKeepTheirEnds,
         /// Nothing is withdrawn from behind a position that liquidation would let rest on a reserve's missing share.
         ShortReservesBarWithdrawals,

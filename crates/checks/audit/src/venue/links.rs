@@ -179,8 +179,15 @@ impl Venue {
         if !self.is_v3() || bound.fresh || bound.upper.is_none() && lean == Lean::Surely {
             return false;
         }
+        // No record gives a retired link's lag, so its wait was counted with the greatest.
+        let for_lag = match bound.is_retired()
+            && self.version.has(Change::RetiredLiensKeepTheirEnds)
+        {
+            true => self.outage_wait().min(Span(LAGS_AWAITED * self.world.protocol.stale_after.0)),
+            false => Span(0),
+        };
         match lean {
-            Lean::Surely => it.awaited.contains_key(&ledger) && !it.is_disturbed,
+            Lean::Surely => it.awaited.get(&ledger) > Some(&for_lag) && !it.is_disturbed,
             Lean::Maybe => it.awaited.contains_key(&ledger) || !self.knows_waits(),
         }
     }

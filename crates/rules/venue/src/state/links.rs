@@ -183,7 +183,8 @@ impl Links {
 
     /// How long a link's relays may need to reach a new leader, going by the lag that its bound shows.
     fn way_back(&self, ledger: LedgerId) -> Span {
-        let Bound { proven, upper, .. } = *self.bound(ledger);
+        let bound @ Bound { proven, upper, .. } = *self.bound(ledger);
+        let upper = if bound.is_retired() { self.estimate(ledger) } else { upper };
         let heights = proven.plus(HEIGHTS_AHEAD).until(upper.unwrap_or_default());
         let lag = heights.saturating_mul(self.protocol.pace.0).min(self.protocol.stale_after.0);
         Span(LAGS_TO_RECONNECT * lag).min(self.full_outage_wait())

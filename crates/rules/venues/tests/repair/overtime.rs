@@ -181,6 +181,19 @@ fn a_retirement_during_a_doubt_sells_nothing_and_frees_no_debtor() {
 }
 
 #[test]
+fn a_retired_link_is_awaited_no_longer_than_its_lag_requires() {
+    let mut world = founded(Version::CURRENT);
+    world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
+    world.relay();
+    world.venue.now.term += 1;
+    let blocks_awaited = (0..100).take_while(|_| {
+        world.pass(Span::millis(100));
+        matches!(world.payout(ANN, 1), Err(Refusal::LinkStale { .. }))
+    });
+    assert!((20..35).contains(&blocks_awaited.count()));
+}
+
+#[test]
 fn a_retired_ledgers_lien_still_makes_its_last_seizure_before_its_own_end() {
     let (_, mut world) = debtor_in_overtime();
     world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
