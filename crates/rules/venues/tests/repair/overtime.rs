@@ -183,14 +183,18 @@ fn a_retirement_during_a_doubt_sells_nothing_and_frees_no_debtor() {
 #[test]
 fn a_retired_link_is_awaited_no_longer_than_its_lag_requires() {
     let mut world = founded(Version::CURRENT);
+    let set = |status| Operation::SetMarketStatus { market: MarketId(0), status };
+    world.ann_buys(100);
+    world.operate_venue(set(MarketStatus::Halted)).unwrap();
     world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
     world.relay();
     world.venue.now.term += 1;
-    let blocks_awaited = (0..100).take_while(|_| {
+    world.operate_venue(set(MarketStatus::Open)).unwrap();
+    let tenths_until_the_close = (0..100).position(|_| {
         world.pass(Span::millis(100));
-        matches!(world.payout(ANN, 1), Err(Refusal::LinkStale { .. }))
+        world.account(ANN).positions.is_empty()
     });
-    assert!((20..35).contains(&blocks_awaited.count()));
+    assert!(matches!(tenths_until_the_close, Some(18..35)), "{tenths_until_the_close:?}");
 }
 
 #[test]
