@@ -34,6 +34,7 @@ mod shards;
 pub mod stored;
 mod tickers;
 mod time;
+mod timeline;
 mod totals;
 mod versions;
 
