@@ -67,7 +67,7 @@ impl Knowledge {
         let echo = link.lag.map(|lag| Stamp(at.stamp.0.saturating_sub(lag.0)));
         let pair = |upper: Height| {
             // An estimate can fall, as more reporters are heard.
-            let height = if upper.is_unmeasured() { 0 } else { upper.0.saturating_sub(3) };
+            let height = if upper != upper.for_ends() { 0 } else { upper.0.saturating_sub(3) };
             match declared.is_retired() {
                 true => Pair { height: declared.proven, echo: echo.unwrap_or(at.stamp) },
                 false => Pair { height: Height(height), echo: at.stamp },
@@ -164,7 +164,7 @@ impl Knowledge {
             age.map_or("unknown".to_owned(), |age| age.to_string())
         );
         let now = if upper.is_some_and(Height::is_unmeasured) { now.after(missed) } else { now };
-        let upper = upper.map(Height::estimate);
+        let upper = upper.map(Height::for_ends);
         let Some(upper) = upper.filter(|_| !self.declared.is_retired()) else { return };
         let least = self.least_upper(now, protocol.pace);
         require!(

@@ -24,6 +24,7 @@ impl BorshSerialize for Venue {
         traders.queues.first_round_ended.serialize(writer)?;
         if shared.version >= Version::V7 {
             (shared.links.retired_uppers(), &traders.claims.rare.unreported).serialize(writer)?;
+            treasury.write_downs.passing.serialize(writer)?;
         }
         Ok(())
     }
@@ -53,6 +54,7 @@ impl BorshDeserialize for Venue {
         if version >= Version::V7 {
             venue.shared.links.load_retired_uppers(Vec::deserialize_reader(reader)?);
             venue.traders.claims.rare.unreported = BorshDeserialize::deserialize_reader(reader)?;
+            venue.treasury.write_downs.passing = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(venue)
     }

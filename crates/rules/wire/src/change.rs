@@ -39,7 +39,7 @@ changes! {
         OperationsEndFalls,
         /// A repair settles the held units whose seizures their ledger has forgotten.
         RepairsSettleLostHolds,
-        /// A retirement lapses every claim, and leaves each lien its own end.
+        /// A retirement lapses every claim, and leaves each lien its own end and the link its own lag.
         RetiredLiensKeepTheirEnds,
         /// Nothing is withdrawn from behind a position that liquidation would let rest on a reserve's missing share.
         ShortReservesBarWithdrawals,
@@ -53,6 +53,18 @@ changes! {
         DebtsThatCureArePaid,
         /// A reopened market waits for one that was halted with it and returns suspect.
         ReopenedMarketsWait,
+    }
+
+    // The venue's write-downs and links.
+    V7 {
+        /// A bankrupt's claim to repayment passes to those who bear its loss.
+        BankruptsPassOnWriteDowns,
+        /// A link that stays away after a power cut lapses every claim, and leaves each lien its own end.
+        UnansweredLiensKeepTheirEnds,
+        /// A grace holds up a write-down for only the wait that follows an outage.
+        GracesDelayWriteDownsBriefly,
+        /// A transfer leaves behind the cash that a pending correction could take.
+        TransfersAwaitCorrections,
     }
 
     // The collateral ledger and its gate.

@@ -217,12 +217,12 @@ impl Scene {
     /// The upper bound that says which liens are near their ends. After an outage that nothing measured, it is the estimate.
     pub fn upper_for_ends(&self, ledger: LedgerId) -> Option<Height> {
         let retired = self.retired_uppers.get(ledger.index()).copied().flatten();
-        retired.or(self.bound(ledger).upper.map(Height::estimate))
+        retired.or(self.bound(ledger).upper.map(Height::for_ends))
     }
 
     /// Whether the lien may have ended, or its ledger is retired.
     pub fn may_have_expired(&self, lien: LienId, expiry: Height) -> bool {
-        self.bound(lien.ledger).upper.map(Height::estimate) >= Some(self.end(lien, expiry))
+        self.bound(lien.ledger).upper.map(Height::for_ends) >= Some(self.end(lien, expiry))
     }
 
     /// The collateral ledgers.

@@ -168,7 +168,7 @@ impl AccountRef<'_> {
 
     fn priority(&self, place: Place) -> Priority {
         // A retired ledger's bound puts its liens first.
-        let upper = self.shared.links.bound(place.ledger).upper.unwrap_or_default().estimate();
+        let upper = self.shared.links.bound(place.ledger).upper.unwrap_or_default().for_ends();
         let end = self.shared.links.overtimes.of(place.ledger).end(place.expiry);
         let life = i128::from(end.0) - i128::from(upper.0);
         let price_in_doubt = self.shared.listings[place.asset].pricing.in_doubt();

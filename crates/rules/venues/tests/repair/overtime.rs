@@ -181,6 +181,23 @@ fn a_retirement_during_a_doubt_sells_nothing_and_frees_no_debtor() {
 }
 
 #[test]
+fn a_retired_link_is_awaited_no_longer_than_its_lag_requires() {
+    let mut world = founded(Version::CURRENT);
+    let set = |status| Operation::SetMarketStatus { market: MarketId(0), status };
+    world.ann_buys(100);
+    world.operate_venue(set(MarketStatus::Halted)).unwrap();
+    world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
+    world.relay();
+    world.venue.now.term += 1;
+    world.operate_venue(set(MarketStatus::Open)).unwrap();
+    let tenths_until_the_close = (0..100).position(|_| {
+        world.pass(Span::millis(100));
+        world.account(ANN).positions.is_empty()
+    });
+    assert!(matches!(tenths_until_the_close, Some(18..35)), "{tenths_until_the_close:?}");
+}
+
+#[test]
 fn a_retired_ledgers_lien_still_makes_its_last_seizure_before_its_own_end() {
     let (_, mut world) = debtor_in_overtime();
     world.operate_venue(Operation::RetireLedger { ledger: HOME }).unwrap();
