@@ -136,6 +136,20 @@ def test_a_gateways_report_cannot_change_the_result_of_an_edit(make, gateway, fi
     assert order["filled"] == 0
 
 
+@pytest.mark.parametrize(
+    ("reduce_only", "left", "filled"), [(False, "2", 3), (True, "2", None), (False, "0", None)]
+)
+def test_an_edit_counts_fills_only_where_its_answer_shows_them(
+    make, gateway, reduce_only, left, filled
+):
+    _, call = make()
+    gateway.answers[ACCOUNT + "/orders/7"] = old = report(7, 0)
+    old["order"] = old["order"] | {"reduce_only": reduce_only}
+    result = {"type": "placed", "order": 7, "filled": "1", "notional": "99", "open": left}
+    gateway.answers["/v1/commands"] = {"done": {"results": [result]}}
+    assert call("edit_order", "7", BTC, "limit", "buy", 5, 99)["filled"] == filled
+
+
 def test_an_order_of_another_symbol_is_neither_cancelled_nor_fetched(make, gateway):
     _, call = make()
     figures = ("cash", "balance", "credit", "equity", "maintenance", "initial", "free")

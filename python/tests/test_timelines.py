@@ -47,3 +47,11 @@ def test_a_restore_costs_one_unknown_outcome_or_none_after_a_pause(gateway, file
         monkeypatch.setattr(timelines, "KEPT_SECONDS", 0)
         client.transfer("SALT", BOB, 7)
     assert [int(it["request"][-8:], 16) // 2 for it in gateway.commands] == [1, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("restored_at", "name"), [(None, 0), (9, 6)])
+def test_a_saved_command_names_a_term_only_after_a_restore(gateway, file, restored_at, name):
+    show(gateway, 0, 7, 3, restored_at)
+    with Client(gateway.url, KEY, deployment=file) as client:
+        request = client.draft(0, TABLE["actions"]["release"], "1h")["request"]
+    assert request.endswith(f"{b'saved:'.hex()}{name:08x}")

@@ -22,7 +22,7 @@ export async function savedFields(
     throw invalid("trades, price reports and operators' commands cannot be saved");
   if (microseconds(life) > microseconds("24h"))
     throw invalid("a saved command can last at most 24h");
-  const timeline = await timelines.read(ledger);
+  const timeline = await timelines.forSaving(ledger);
   const { version: active, stamp } = timeline;
   if (active < STAMP_VERSION) {
     const message = `saved commands need version ${STAMP_VERSION}, and this ledger runs ${active}`;

@@ -64,6 +64,17 @@ export class Timelines {
     this.#last.delete(ledger);
   }
 
+  /** Zero is as exact as a term, which release 0.5.0 would take for a restore's name. */
+  async forSaving(ledger: LedgerId): Promise<Timeline & { stamp: Stamp }> {
+    const timeline = await this.read(ledger);
+    const isFirst = timeline.version > STAMP_VERSION && !(await this.#lastRestore(ledger));
+    return isFirst ? { ...timeline, version: STAMP_VERSION } : timeline;
+  }
+
+  async #lastRestore(ledger: LedgerId): Promise<Stamp | undefined> {
+    return (await this.reads.query(ledger, { type: "ledger" })).value.restores.at(-1)?.stamp;
+  }
+
   /** With the stamp of the block that it was read at. */
   async read(ledger: LedgerId): Promise<Timeline & { stamp: Stamp }> {
     const { at, value } = await this.reads.query(ledger, { type: "versions" });
@@ -73,8 +84,7 @@ export class Timelines {
     if (last && last.version === timeline.version && last.term === timeline.term) {
       timeline.lastRestore = last.lastRestore;
     } else if (timeline.version === STAMP_VERSION) {
-      const { restores } = (await this.reads.query(ledger, { type: "ledger" })).value;
-      timeline.lastRestore = restores.at(-1)?.stamp;
+      timeline.lastRestore = await this.#lastRestore(ledger);
     }
     this.#last.set(ledger, { ...timeline, taken: now() });
     return { ...timeline, stamp: at.stamp };

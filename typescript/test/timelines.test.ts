@@ -56,3 +56,12 @@ void test("a cancel passes a close that cannot read, which is then never sent", 
     [TABLE.actions.cancel],
   );
 });
+
+void test("a saved command names a term only after a restore", async (context) => {
+  const gateway = Object.assign(new StandIn(), { version: 7, term: 3 });
+  const client = await gateway.client(context);
+  const name = async () => (await client.draft(0, actions.release!, "1h")).request.slice(-8);
+  assert.equal(await name(), "00000000");
+  gateway.restores = [{ stamp: 9 }];
+  assert.equal(await name(), "00000006");
+});

@@ -8,6 +8,6 @@
 
 **Fix.** They use the caller's symbol, and read nothing after the command.
 
-**Cost.** `edit_order` no longer reads the order again, so its result has no cost or fee.
+**Cost.** `edit_order` no longer reads the order again, so its result has no cost or fee. The first fix worked out `filled` from the order as it was before. An independent test showed that wrong for an order that the venue cuts or that fills meanwhile, so it is now left out there (`test_an_edit_counts_fills_only_where_its_answer_shows_them`).
 
 **Tests.** `test_ccxt_reads_nothing_after_an_order_has_run`.

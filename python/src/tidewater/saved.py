@@ -19,7 +19,7 @@ async def saved_fields(timelines: Timelines, ledger: int, action: Json, life: in
         raise ValueError("trades, price reports and operators' commands cannot be saved")
     if life > LIFE_MAX:
         raise ValueError("a saved command can last at most 24h")
-    now = await timelines.read(ledger)
+    now = await timelines.for_saving(ledger)
     if now.version < STAMP_VERSION:
         message = f"saved commands need version {STAMP_VERSION}, and this ledger runs {now.version}"
         raise Refused({"code": "not_activated", "message": message})

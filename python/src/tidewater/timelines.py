@@ -6,7 +6,7 @@ is safe. It costs one unknown outcome after a restore, and is then read again.
 
 import asyncio
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from .actions import can_be_saved, may_cross_a_restore
@@ -88,9 +88,19 @@ class Timelines:
         if last and (last.version, last.term) == (version, term):
             restore = last.last_restore
         elif version == STAMP_VERSION:
-            restore = await self._reads.value(ledger, {"type": "ledger"}, _last_restore_in)
+            restore = await self._last_restore(ledger)
         self._last[ledger] = Timeline(version, term, restore, stamp, uptime())
         return self._last[ledger]
+
+    async def for_saving(self, ledger: int) -> Timeline:
+        """Zero is as exact as a term, which release 0.5.0 would take for a restore's name."""
+        now = await self.read(ledger)
+        if now.version > STAMP_VERSION and not await self._last_restore(ledger):
+            return replace(now, version=STAMP_VERSION)
+        return now
+
+    async def _last_restore(self, ledger: int) -> int | None:
+        return await self._reads.value(ledger, {"type": "ledger"}, _last_restore_in)
 
     def _is_older(self, ledger: int, seconds: float) -> bool:
         return ledger not in self._last or uptime() - self._last[ledger].taken >= seconds

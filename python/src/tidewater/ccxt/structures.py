@@ -208,13 +208,15 @@ def placed_order(sent: Json, result: models.Result) -> Json:
 
 
 def edited_order(old: models.OrderReport, edit: Json, result: models.Result) -> Json:
-    """The `old` order, with what the venue's answer says of an edit. It has no cost and no fee."""
+    """The `old` order, with what the venue's answer says of an edit. It has no cost and no fee.
+
+    The answer does not count earlier fills. They follow from what is open, unless the order has
+    ended, or is one that the venue may cut to the position.
+    """
     size, trigger = Decimal(edit["total"] or old.order.size), old.order.trigger
-    ended = "closed" if result.filled else "canceled"
-    price, level = (
-        edit["price"] or old.order.kind.price,
-        edit["trigger"] or trigger and trigger.mark,
-    )
+    is_known = bool(result.open) and not old.order.reduce_only
+    price = edit["price"] or old.order.kind.price
+    level = edit["trigger"] or (trigger and trigger.mark)
     return {
         **info(result),
         **when(old.placed),
@@ -223,9 +225,9 @@ def edited_order(old: models.OrderReport, edit: Json, result: models.Result) -> 
         "side": old.order.side,
         "price": price and str(price),
         "triggerPrice": level and str(level),
-        "status": "open" if result.open else ended,
-        "amount": str(size),
-        "filled": str(size - result.open if result.open else old.filled + result.filled),
+        "status": "canceled" if result.type == "cancelled" else "open" if result.open else None,
+        "amount": str(size) if is_known else None,
+        "filled": str(size - result.open) if is_known else None,
         "remaining": str(result.open),
     }
 

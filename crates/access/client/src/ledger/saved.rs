@@ -20,9 +20,14 @@ impl Ledger {
         // A restore that gave the action's numbers other meanings must not come between these two unnoticed.
         let At { at, value: timeline } = self.read_timeline().await?;
         timeline.version.try_into().unwrap_or(Version::CURRENT).require_saved_commands()?;
+        let is_first = self.overview().await?.value.restores.is_empty();
         self.check_numbers(&action).await?;
         let draft = self.draft(None, signer, action, at.stamp);
-        let request = draft.request.naming(timeline, &draft.action);
+        // Zero is as exact as a term, and release 0.5.0 would take a term for the name of some restore.
+        let request = match is_first {
+            true => draft.request.saved_after(None),
+            false => draft.request.naming(timeline, &draft.action),
+        };
         Ok(Command { request, deadline: at.stamp.after(life), ..draft })
     }
 }

@@ -54,3 +54,18 @@ async fn a_restore_costs_one_unknown_outcome_or_none_after_a_pause_or_a_new_conn
     sleep(10 * MS).await;
     assert!(names_term(6_000_002).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_command_names_a_term_only_after_a_restore() {
+    for restored_at in [None, Some(Stamp(9))] {
+        let replicas = Scripted::start().await;
+        replicas.script().active_version = Some(7);
+        replicas.script().restored_at = restored_at;
+        let venue = replicas.connect(Options::default());
+        let saved = venue.draft_saved(Key::FUND, PAYMENT, Span::hours(1)).await.unwrap().request;
+        assert_eq!(
+            [saved.is_saved_by_term(), saved.misses_restore(None)],
+            [restored_at.is_some(); 2]
+        );
+    }
+}
