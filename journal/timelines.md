@@ -23,4 +23,6 @@ Two timelines are confused only if their terms agree in the low 31 bits. Each el
 - Clients used to take a rise of under 1,000 terms for elections, and keep the names of later listings. Two restores can be that close, so any new term now has them read again: 60 kB for 500 markets.
 - Version 7 stores eight more bytes.
 
-**What remains.** Under version 6, an order on a ledger that was restored before names nothing, and another gets `deadline_passed` after a restore. A client that names nothing has only the 60 s.
+**A wrong guess.** Python and TypeScript at first deleted their reading after any late command. An independent test then had 60 of 60 orders fail while reads took 9 s, since each expiry deleted it again. They now keep it as an old one.
+
+**What remains.** Under version 6, an order on a ledger that was restored before names nothing, and another gets `deadline_passed` after a restore. A payment there names a stamp, and an independent test had the fourth and fifth restores of one backup share one, on slow clocks. A client that names nothing has only the 60 s.

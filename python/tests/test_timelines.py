@@ -6,7 +6,7 @@ import pytest
 
 from conftest import ROOT
 from stand_in import BOB, KEY
-from tidewater import Client, OutcomeUnknown, timelines
+from tidewater import Client, OutcomeUnknown, Refused, timelines
 
 TABLE = json.loads((ROOT / "docs/timeline-cases.json").read_text())
 
@@ -55,3 +55,13 @@ def test_a_saved_command_names_a_term_only_after_a_restore(gateway, file, restor
     with Client(gateway.url, KEY, deployment=file) as client:
         request = client.draft(0, TABLE["actions"]["release"], "1h")["request"]
     assert request.endswith(f"{b'saved:'.hex()}{name:08x}")
+
+
+def test_a_late_order_makes_no_later_one_wait_for_reads_that_fail(gateway, file):
+    gateway.answers["/v1/commands"] = {"block": 1, "error": {"code": "deadline_passed"}}
+    with Client(gateway.url, KEY, deployment=file, order_deadline="10s") as client:
+        for _ in range(2):
+            with pytest.raises(Refused, match="deadline_passed"):
+                client.execute(0, TABLE["actions"]["order"])
+            gateway.answers["/v1/ledgers/0/versions"] = 503, {}, b""
+    assert len(gateway.commands) == 2

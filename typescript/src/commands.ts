@@ -157,7 +157,7 @@ export class Commands {
         ["deadline_passed", "not_activated"].includes(error.code)
       ) {
         this.#clocks.forget(command.ledger);
-        this.#timelines.forget(command.ledger);
+        this.#timelines.doubt(command.ledger);
       }
       if (error instanceof Refused || error instanceof OutcomeUnknown) throw error;
       throw new OutcomeUnknown(signed, messageOf(error));

@@ -59,9 +59,10 @@ export class Timelines {
     return ageMs < keptMs ? last : Promise.race([renewal, sleep(RENEWAL_MS).then(() => last)]);
   }
 
-  /** An answer has suggested that the ledger was restored. */
-  forget(ledger: LedgerId): void {
-    this.#last.delete(ledger);
+  /** An answer has suggested a restore. The reading still serves if the next one is slow. */
+  doubt(ledger: LedgerId): void {
+    const last = this.#last.get(ledger);
+    if (last) last.taken = -Infinity;
   }
 
   /** Zero is as exact as a term, which release 0.5.0 would take for a restore's name. */

@@ -65,3 +65,12 @@ void test("a saved command names a term only after a restore", async (context) =
   gateway.restores = [{ stamp: 9 }];
   assert.equal(await name(), "00000006");
 });
+
+void test("a late order makes no later one wait for reads that fail", async (context) => {
+  const gateway = new StandIn();
+  gateway.answer = (copy) => (copy ? "signed placed" : "signed deadline_passed");
+  const client = await gateway.client(context, { orderDeadline: "10s" });
+  await assert.rejects(client.execute(0, TABLE.actions.order!), { code: "deadline_passed" });
+  gateway.isDeaf = true;
+  await client.execute(0, TABLE.actions.order!);
+});

@@ -175,7 +175,7 @@ class Commands:
             if answer.code.startswith("deadline"):
                 self._clocks.forget()
             if answer.code in AFTER_A_RESTORE:
-                self._timelines.forget(signed["command"]["ledger"])
+                self._timelines.doubt(signed["command"]["ledger"])
             if may_run(answer):
                 raise OutcomeUnknown(_plain(signed), answer) from answer
             raise answer

@@ -5,6 +5,7 @@ is safe. It costs one unknown outcome after a restore, and is then read again.
 """
 
 import asyncio
+import math
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -73,13 +74,14 @@ class Timelines:
         if ledger in self._last and is_old():
             with suppress(TimeoutError, TidewaterError):
                 await asyncio.wait_for(self._shared.refresh(ledger, is_old, read), RENEWAL_SECONDS)
-        while ledger not in self._last:
+        elif ledger not in self._last:
             await self._shared.refresh(ledger, lambda: ledger not in self._last, read)
         return self._last[ledger].named_in(request, action)
 
-    def forget(self, ledger: int) -> None:
-        """An answer has suggested that the ledger was restored."""
-        self._last.pop(ledger, None)
+    def doubt(self, ledger: int) -> None:
+        """An answer has suggested a restore. The reading still serves if the next one is slow."""
+        if last := self._last.get(ledger):
+            self._last[ledger] = replace(last, taken=-math.inf)
 
     async def read(self, ledger: int) -> Timeline:
         version, term, stamp = await self._reads.whole(ledger, {"type": "versions"}, version_at)
