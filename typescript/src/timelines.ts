@@ -59,9 +59,21 @@ export class Timelines {
     return ageMs < keptMs ? last : Promise.race([renewal, sleep(RENEWAL_MS).then(() => last)]);
   }
 
-  /** An answer has suggested that the ledger was restored. */
-  forget(ledger: LedgerId): void {
-    this.#last.delete(ledger);
+  /** An answer has suggested a restore. The reading still serves if the next one is slow. */
+  doubt(ledger: LedgerId): void {
+    const last = this.#last.get(ledger);
+    if (last) last.taken = -Infinity;
+  }
+
+  /** Zero is as exact as a term, which release 0.5.0 would take for a restore's name. */
+  async forSaving(ledger: LedgerId): Promise<Timeline & { stamp: Stamp }> {
+    const timeline = await this.read(ledger);
+    const isFirst = timeline.version > STAMP_VERSION && !(await this.#lastRestore(ledger));
+    return isFirst ? { ...timeline, version: STAMP_VERSION } : timeline;
+  }
+
+  async #lastRestore(ledger: LedgerId): Promise<Stamp | undefined> {
+    return (await this.reads.query(ledger, { type: "ledger" })).value.restores.at(-1)?.stamp;
   }
 
   /** With the stamp of the block that it was read at. */
@@ -73,8 +85,7 @@ export class Timelines {
     if (last && last.version === timeline.version && last.term === timeline.term) {
       timeline.lastRestore = last.lastRestore;
     } else if (timeline.version === STAMP_VERSION) {
-      const { restores } = (await this.reads.query(ledger, { type: "ledger" })).value;
-      timeline.lastRestore = restores.at(-1)?.stamp;
+      timeline.lastRestore = await this.#lastRestore(ledger);
     }
     this.#last.set(ledger, { ...timeline, taken: now() });
     return { ...timeline, stamp: at.stamp };
