@@ -35,6 +35,14 @@ changes! {
     V7 {
     }
 
+    // The gate's queues.
+    V7 {
+        /// Smaller redemptions pass one that waits for two days at most.
+        PassingEnds,
+        /// Deposits that are parked together can all be assigned, although an amount cannot count them.
+        ParkedTogetherStayWhole,
+    }
+
     // The collateral ledger and its gate.
     V7 {
     }

@@ -86,6 +86,13 @@ impl Collateral {
             change.post(GateEntryKind::DepositAssigned, subject, amount);
             change.gate.books(asset).parked -= amount.wide();
             parked.amount -= amount;
+            if deposit == PARKED_TOGETHER
+                && change.context.version.has(wire::Change::ParkedTogetherStayWhole)
+            {
+                let others = change.gate.parked.range((asset, deposit + 1)..=(asset, u64::MAX));
+                let others: i128 = others.map(|it| it.1.amount.wide()).sum();
+                parked.amount = clamp(change.gate.books(asset).parked - others);
+            }
             match parked.amount {
                 Amount::ZERO => change.gate.parked.remove(&id),
                 _ => change.gate.parked.insert(id, parked),

@@ -12,6 +12,7 @@ mod recovery;
 mod redemptions;
 mod reports;
 mod reserves;
+mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -48,6 +49,9 @@ pub(crate) struct Gate {
     /// There are none while the ledger is open.
     debts: BTreeMap<(Key, AssetId), Amount>,
     told: reserves::Told,
+    /// From version 7. It is stored after the rest.
+    #[borsh(skip)]
+    pub waits: waits::Waits,
     /// Whether this block has changed it, so that more slots may be due.
     #[borsh(skip)]
     has_changed: bool,
@@ -81,6 +85,7 @@ impl Gate {
             parked,
             debts,
             told,
+            waits: Default::default(),
             has_changed,
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledger::Context;
 use wire::{
     Amount, AssetId, Done, Endorsement, GATE_QUEUE_MAX, GateAsset, GateEntryKind, GatePhase,
-    GateSlot, Key, Outcome, Redemption, Refusal, SlotPurpose,
+    GateSlot, Key, Outcome, Redemption, Refusal, SlotPurpose, Stamp,
 };
 
 use super::{Change, Gate, Subject};
@@ -121,7 +121,7 @@ impl Gate {
     }
 
     /// The oldest redemptions that the outside can pay now, as many as the window has room for.
-    fn payable(&self) -> Vec<u64> {
+    fn payable(&self, now: Stamp) -> Vec<u64> {
         let sound = self.books.iter().filter(|(_, books)| books.surplus >= 0);
         let limits = sound.map(|(id, books)| (*id, books.payable.map_or(i128::MAX, Amount::wide)));
         let mut spare = BTreeMap::from_iter(limits);
@@ -129,8 +129,12 @@ impl Gate {
             spare.entry(issued.asset).and_modify(|it| *it -= issued.amount.wide());
         }
         let fits = |next: &&Redemption| {
-            let spare = spare.get_mut(&next.asset).filter(|it| **it >= next.amount.wide());
-            spare.map(|it| *it -= next.amount.wide()).is_some()
+            let left = spare.get_mut(&next.asset).filter(|it| **it >= next.amount.wide());
+            let fits = left.map(|it| *it -= next.amount.wide()).is_some();
+            if !fits && !self.waits.may_be_passed(next, now) {
+                spare.remove(&next.asset);
+            }
+            fits
         };
         self.queued.values().filter(fits).take(self.room()).map(|it| it.id).collect()
     }
@@ -160,12 +164,16 @@ impl Change<'_> {
         {
             self.gate.issue(SlotPurpose::Call { call });
         }
-        for id in self.gate.payable() {
+        let now = self.context.block.stamp;
+        for id in self.gate.payable(now) {
             let redemption = self.gate.queued.remove(&id).expect("it was just listed");
             let slot = Some(self.gate.first_free_slot());
             let subject = Subject { slot, ..Subject::redemption(&redemption) };
             self.record(GateEntryKind::RedemptionIssued, subject, redemption.amount);
             self.gate.issue(SlotPurpose::Pay { redemption });
+        }
+        if self.context.version.has(wire::Change::PassingEnds) {
+            self.gate.waits.update(&self.gate.queued, self.gate.last_redemption, now);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod extremes;
 mod payments;
+mod queues;
 mod random;
 mod reports;
 mod restores;
