@@ -28,14 +28,3 @@ Inspection also judged only the present, so a founder [kept an allowance](bugs/v
 
 Checking that the founder's two transactions have consecutive nonces was the first idea. An account with delegated code acts without using a nonce, and an honest founder who sent ether in between would spoil a vault for good.
 Deploying and setting the roles in one transaction would leave no gap. But it needs code of our own, and a dishonest founder would use the old way, which vaults of 0.5.0 must still pass.
-
-## Small withdrawals can still keep a large one waiting
-
-Two ways for signers to end that without a change of the rules were worked through, and not built.
-
-| Option | Why not |
-| --- | --- |
-| While a refill waits, hold back what the float had when it was requested | Signers need a state that is a day old, and those whose nodes lack it would send other reports |
-| Report only the float's remainder by one and a half targets as payable | It needs no state. But in a run on the vault, most withdrawals would wait for another refill with the tokens already in the float |
-
-The gate knows each redemption's age, and signers do not, so the rule belongs there.

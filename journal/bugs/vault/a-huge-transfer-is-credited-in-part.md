@@ -2,12 +2,15 @@
 
 **Found by** [an independent check](../../breaking-the-vault.md), and listed as a known issue. What one transfer has beyond 1.8 × 10¹³ units is not reported.
 
-**Cause.** A ledger counts millionths in 64 bits.
+**Cause.** A ledger counts millionths in 64 bits. Signers cut a transfer to that, and the gate did the same to the deposits that it parks together.
 
-**Fix.** `vault create` and `vault apply` refuse a token whose supply is over 10¹³ units, and name the `decimals` that it needs. No transfer can then be too large.
+**Fix.** Signers split the whole transfer into items, which the gate parks. Items are in the digest, so that starts at the file's `whole_since`, which `vault create` sets and operators add to an older file.
+From version 7, what is parked together is worked out from the gate's wide total after each assignment. `vault create` and `vault apply` also refuse a token whose supply is over 10¹³ units, and name the `decimals` that it needs.
 
-Splitting a transfer into more items was considered and dropped. It changes the digest of past blocks, a block has room for 10¹⁷ units at most, and the gate adds all past its 1,000th parked deposit into one 64-bit amount, which loses the same excess.
+The refusal alone was the first fix. It missed a supply that grows, and every vault of 0.5.0.
 
-**What is left.** The supply can outgrow the limit later, and a vault of 0.5.0 was never checked. `deposit` refuses such an amount, so it takes a transfer made by hand. The excess stays in the reserve, from where operators can return it after their notice.
+**What is left.** Some limit must stay. An item holds 10¹² units and a token can have 10⁷⁷, so one transfer could need more reports than would ever end, and stop every later deposit.
+A block gets 20,000 items for its excess, which is 2,000 times the greatest supply that is accepted. More than that stays in the reserve, from where operators can return it after their notice.
 
-**Test.** `a_token_with_more_units_than_a_ledger_can_count_is_refused`. `a_transfer_is_counted_whole_although_the_supply_has_outgrown_the_ledger` is expected to fail.
+**Test.** `a_transfer_is_parked_whole_although_the_supply_has_outgrown_the_ledger`, `deposits_that_are_parked_together_lose_nothing_past_what_an_amount_counts` and `a_token_with_more_units_than_a_ledger_can_count_is_refused`.
+`a_transfer_of_thousands_of_times_the_greatest_supply_is_reported_whole` is expected to fail.

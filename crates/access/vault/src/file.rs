@@ -31,6 +31,9 @@ pub struct Vault {
     pub start: u64,
     /// While nothing happens, a report ends at each multiple of this many blocks.
     pub stride: u64,
+    /// From this block on, a transfer is reported whole although an [`Amount`] cannot count it. Signers of
+    /// 0.5.0 left the excess out, and the gate's digest has what they reported.
+    pub whole_since: Option<u64>,
     pub reserve: Address,
     pub float: Address,
     /// The transactions that deployed the reserve and each float.
@@ -95,7 +98,7 @@ pub(crate) fn seconds(span: Span) -> u32 {
 }
 
 impl Token {
-    fn scale(&self) -> U256 {
+    pub(crate) fn scale(&self) -> U256 {
         U256::from(10).pow(U256::from(self.decimals - DECIMALS_MIN))
     }
 

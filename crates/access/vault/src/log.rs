@@ -15,6 +15,10 @@ use crate::cursor::ITEMS_PER_BLOCK;
 use crate::file::STRIDE_MAX;
 use crate::{Error, Result, Token, Vault};
 
+/// How many items a block may have for what its transfers have past the greatest [`Amount`]. Each hundred
+/// take a report, and a block's items must stay under [`ITEMS_PER_BLOCK`].
+const EXCESS_ITEMS_MAX: u64 = 20_000;
+
 pub(crate) struct Block {
     pub head: Head,
     /// Their slots have no numbers yet.
@@ -235,6 +239,8 @@ impl<'a> Reader<'a> {
                 shares.insert(token.asset, (arrived.unwrap_or(Some(flow.inward)), flow.inward));
             }
         }
+        let is_split = self.vault.whole_since.is_some_and(|it| it <= self.number);
+        let mut room = if is_split { i128::from(EXCESS_ITEMS_MAX) * Amount::MAX.wide() } else { 0 };
         let mut items = vec![];
         for entry in self.entries {
             match entry {
@@ -255,12 +261,16 @@ impl<'a> Reader<'a> {
                     };
                     let short = arrived.filter(|_| !is_whole);
                     let raw = short.map_or(raw, |it| raw.saturating_mul(it) / logged);
-                    let mut left = token.amount_floor(raw);
-                    while left > Amount::ZERO {
-                        let (asset, amount) = (token.asset, left.min(Amount::MAX));
+                    let counted = token.amount_floor(raw).wide();
+                    let excess = room.min((raw / token.scale()).saturating_to::<i128>() - counted);
+                    room -= excess;
+                    let mut left = counted + excess;
+                    while left > 0 {
+                        let (asset, amount) =
+                            (token.asset, Amount(left.min(Amount::MAX.wide()) as u64));
                         let (to, reference) = (to.clone(), reference.clone());
                         items.push(GateItem::Deposit { asset, to, amount, reference });
-                        left -= amount;
+                        left -= amount.wide();
                     }
                 }
             }

@@ -52,7 +52,7 @@ pub struct Founding<'a> {
 }
 
 impl Founding<'_> {
-    /// Deploys `plan`, and fills in its `reserve`, `float`, `deployed_by` and `start`.
+    /// Deploys `plan`, and fills in its `reserve`, `float`, `deployed_by` and first blocks.
     pub fn vault(&self, plan: Vault) -> Result<Vault> {
         plan.check()?;
         let latest = self.node.latest()?;
@@ -61,7 +61,8 @@ impl Founding<'_> {
         let bytecode = [&self.contracts.manager[..], &founder.abi_encode()].concat();
         let (reserve, receipt) = self.sender.deploy(&bytecode.into())?;
         let deployed_by = vec![made_float, receipt.transaction_hash];
-        let vault = Vault { reserve, float, deployed_by, start: receipt.block_number.to(), ..plan };
+        let start = receipt.block_number.to();
+        let vault = Vault { reserve, float, deployed_by, start, whole_since: Some(start), ..plan };
 
         let mut calls = vec![];
         // The founder may be the operators, whose calls wait once they have their delay.

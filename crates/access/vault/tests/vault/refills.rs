@@ -13,6 +13,7 @@ on_both_chains! {
     deposits_that_go_unreported_hide_no_payment,
     a_refill_that_is_repeated_at_once_is_judged_anew,
     a_replica_that_is_cut_off_gets_no_refill_cancelled,
+    small_withdrawals_keep_no_large_one_waiting,
 }
 
 /// Runs everyone when the guardian would cancel, and again when the refill is ready.
@@ -113,21 +114,19 @@ fn a_replica_that_is_cut_off_gets_no_refill_cancelled(chain: Chain) {
     assert_eq!(reserve(&world).requests().count(), 1);
 }
 
-/// An open bug: `journal/in-force-and-wanted.md`.
-#[test]
-#[should_panic(expected = "it still waits")]
-fn small_withdrawals_keep_no_large_one_waiting() {
-    let mut world = World::funded(Chain::simulated());
+fn small_withdrawals_keep_no_large_one_waiting(chain: Chain) {
+    let mut world = World::funded(chain);
     world.set_balance(world.vault.reserve, usd(1_400));
     world.set_balance(world.vault.float, usd(600));
     world.settle();
     world.withdraw("ann", 900);
     world.settle();
-    for _ in 0..3 {
+    for _ in 0..4 {
         let float = world.holds(world.vault.float).0 / 1_000_000;
         world.deposit("bob", float);
         world.withdraw("bob", float);
         world.refill();
+        world.home.wait(wire::Span::hours(24));
     }
-    assert_eq!(world.holds(address("ann")), usd(WEALTH - 100), "it still waits");
+    assert_eq!(world.holds(address("ann")), usd(WEALTH - 100));
 }

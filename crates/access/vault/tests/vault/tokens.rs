@@ -21,6 +21,7 @@ on_both_chains! {
     a_deposit_whose_token_hides_its_balances_is_parked,
     a_token_with_an_allowlist_goes_in_and_out,
     a_token_with_more_units_than_a_ledger_can_count_is_refused,
+    a_transfer_is_parked_whole_although_the_supply_has_outgrown_the_ledger,
     a_crowded_block_spans_reports,
     more_tokens_than_a_ledger_can_count_stop_no_withdrawal,
     a_restarted_carrier_outbids_its_own_payment,
@@ -279,17 +280,42 @@ fn a_token_with_more_units_than_a_ledger_can_count_is_refused(chain: Chain) {
     assert_eq!(token.raw(token.amount_floor(balance)), balance);
 }
 
-/// An open bug: `journal/bugs/vault/a-huge-transfer-is-credited-in-part.md`.
-#[test]
-#[should_panic(expected = "a part was lost")]
-fn a_transfer_is_counted_whole_although_the_supply_has_outgrown_the_ledger() {
-    let mut world = World::open(Chain::simulated());
-    let value = world.token().raw(Amount::MAX) * U256::from(20);
-    world.call_token("issuer", setBalanceCall { owner: address("ann"), balance: value });
-    world.call_token("ann", transferCall { to: world.vault.reserve, value });
+/// Sends the reserve `times` the greatest supply of an asset.
+fn send_huge(world: &mut World, times: u64) {
+    let value = world.token().raw(Amount::MAX) * U256::from(times);
+    world.call_token("issuer", setBalanceCall { owner: address("bob"), balance: value });
+    world.call_token("bob", transferCall { to: world.vault.reserve, value });
     world.settle();
-    let parked: i128 = world.backlog().parked.iter().map(|it| it.amount.wide()).sum();
-    assert_eq!(parked, 20 * Amount::MAX.wide(), "a part was lost");
+}
+
+fn parked(world: &World) -> i128 {
+    world.backlog().parked.iter().map(|it| it.amount.wide()).sum()
+}
+
+fn a_transfer_is_parked_whole_although_the_supply_has_outgrown_the_ledger(chain: Chain) {
+    let mut world = World::funded(chain);
+    // As 0.5.0 wrote it.
+    world.vault.whole_since = None;
+    world.start_all();
+    send_huge(&mut world, 20);
+    assert_eq!(parked(&world), u64::MAX.into());
+    world.vault.whole_since = Some(world.chain.node.latest().unwrap().number);
+    world.start_all();
+    send_huge(&mut world, 600);
+    assert_eq!(parked(&world), i128::from(u64::MAX) + 600 * Amount::MAX.wide());
+    world.withdraw("ann", 1_000);
+    world.refill();
+    assert_eq!((world.holds(address("ann")), &world.problems), (usd(WEALTH), &[].into()));
+}
+
+/// A limit: `journal/bugs/vault/a-huge-transfer-is-credited-in-part.md`.
+#[test]
+#[should_panic(expected = "a part was left out")]
+fn a_transfer_of_thousands_of_times_the_greatest_supply_is_reported_whole() {
+    let mut world = World::open(Chain::simulated());
+    send_huge(&mut world, 20_100);
+    assert_eq!(world.problems, [].into());
+    assert_eq!(world.gate().progress.deposits, 20_100, "a part was left out");
 }
 
 fn a_crowded_block_spans_reports(chain: Chain) {

@@ -178,6 +178,7 @@ impl World {
             chain_id: chain.id,
             start: 0,
             stride: STRIDE,
+            whole_since: None,
             reserve: Address::ZERO,
             float: Address::ZERO,
             deployed_by: vec![],

@@ -163,6 +163,7 @@ impl Create {
             chain_id: node.chain_id()?,
             start: 0,
             stride: self.stride,
+            whole_since: None,
             reserve: Address::ZERO,
             float: Address::ZERO,
             deployed_by: vec![],

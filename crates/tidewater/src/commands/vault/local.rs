@@ -210,6 +210,7 @@ fn deploy(
         chain_id: Simulated::CHAIN_ID,
         start: 0,
         stride: 1,
+        whole_since: None,
         reserve: Address::ZERO,
         float: Address::ZERO,
         deployed_by: vec![],
