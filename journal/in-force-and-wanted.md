@@ -24,7 +24,7 @@ Inspection also judged only the present, so a founder [kept an allowance](bugs/v
 | An allowance of the reserve or a float | The token's `Approval` logs, and the reserve's executed requests. Setting it to zero ends the fault |
 | A founder's call before the roles | Its transactions in the blocks of the founding, and any log of a token there that names the reserve |
 | An admin with no notice, a role that could call more than `transfer`, or any other call to a token | The reserve's logs. What was done cannot be known, so the fault is permanent |
-| A float's first owners | If enough of them to act alone have left, every transaction of the float must be of a kind that signers make. This one search is taken on the index's word |
+| A float's first owners | Unless they and their threshold are today's, every transaction of the float must be of a kind that signers make. This one search is taken on the index's word |
 
 Checking that the founder's two transactions have consecutive nonces was the first idea. An account with delegated code acts without using a nonce, and an honest founder who sent ether in between would spoil a vault for good.
 Deploying and setting the roles in one transaction would leave no gap. But it needs code of our own, and a dishonest founder would use the old way, which vaults of 0.5.0 must still pass.

@@ -104,7 +104,12 @@ impl Sender {
 
     /// Makes `calls` the wallet's next transactions after the block `latest`, and returns how many it
     /// sent. Repeat it with whatever is still to be done. A call may run twice, so the second must fail.
-    pub fn pursue(&mut self, latest: &Head, calls: &[Call], gas: u64) -> Result<usize> {
+    pub fn pursue(
+        &mut self,
+        latest: &Head,
+        calls: &[Call],
+        gas: fn(&Call) -> u64,
+    ) -> Result<usize> {
         if calls.is_empty() {
             return Ok(0);
         }
@@ -125,7 +130,7 @@ impl Sender {
                     tip: usual.tip.max(tip + tip / 8 + 1),
                 }),
             };
-            match self.send(&self.sign(nonce, Some(call.to), &call.data, gas, fees)) {
+            match self.send(&self.sign(nonce, Some(call.to), &call.data, gas(call), fees)) {
                 Ok(_) => count += 1,
                 // The node has one from before a restart. The next resend outbids it.
                 Err(Error::Refused { message, .. }) if has_any(&message, &NONCE_TAKEN) => {}

@@ -54,6 +54,6 @@ impl Carrier {
         if node.attempt(self.sender.address(), first, &latest)?.is_none() {
             return Err(chain::Error::Reverted(format!("the float's nonce {next}")).into());
         }
-        Ok(self.sender.pursue(&latest, &calls, TRANSACTION_GAS)?)
+        Ok(self.sender.pursue(&latest, &calls, |_| TRANSACTION_GAS)?)
     }
 }

@@ -95,21 +95,24 @@ impl Vault {
         })
     }
 
-    /// The requests that are neither a refill of the float nor notice of a change that the file wants.
+    /// The requests that could run, and are neither a refill nor notice of a change that the file wants.
     pub(crate) fn strange_requests<'a>(&self, reserve: &'a Reserve) -> Vec<&'a Request> {
         let notices = self.edits(reserve).into_iter().filter(|it| it.needs_notice());
         let notices = Vec::from_iter(notices.filter_map(|it| Some(self.notice(reserve, it)?.id)));
         let float = self.float_at(reserve.at.number);
+        let wanted = self.members(self.float_at(u64::MAX));
+        // Anyone else would first need a role, which takes a notice that is a fault in itself.
+        let members = Vec::from_iter(reserve.members.keys().chain(wanted.keys()).map(|it| it.1));
         let strange = |it: &&Request| it.refill(self, float).is_none() && !notices.contains(&it.id);
-        reserve.requests().filter(strange).collect()
+        reserve.requests().filter(|it| members.contains(&it.caller)).filter(strange).collect()
     }
 
     /// What the reserve's present operators must send, in this order.
     pub fn changes(&self, reserve: &Reserve) -> Vec<Change> {
         let mut changes = vec![];
-        // Stopping a float ends its requests, of which thieves may have made any number.
-        for it in self.strange_requests(reserve).into_iter().filter(|it| !self.is_float(it.caller))
-        {
+        // Guardians cancel the payers', of which there may be any number, of any size.
+        let is_admins = |it: &&Request| reserve.members.contains_key(&(ADMIN, it.caller));
+        for it in self.strange_requests(reserve).into_iter().filter(is_admins) {
             let purpose = format!("cancel the request of {} to call {}", it.caller, it.target);
             changes.push(Change { purpose, step: Step::Make(it.cancellation(self)) });
         }

@@ -15,6 +15,10 @@ use crate::{Result, Vault};
 /// Nodes keep this many waiting transactions for any one account.
 const IN_FLIGHT_MAX: usize = 16;
 
+/// How long a replaced float has to run what was signed for it, which is a day on Ethereum. Thieves can make
+/// a call pass every trial and never run.
+const HANDOVER_BLOCKS: u64 = 7_200;
+
 /// A float as of the last block that a gate has read. Its next nonce there is the gate's next slot.
 pub(crate) struct Float {
     pub address: Address,
@@ -58,6 +62,11 @@ impl Float {
         gate: &GateView,
         (address, read): (Address, &Head),
     ) -> Result<Option<Self>> {
+        if vault.float_at(read.number.saturating_sub(HANDOVER_BLOCKS))
+            == vault.float_at(read.number)
+        {
+            return Ok(None);
+        }
         let Some(nonce) = nonce_if_any(node, address, read)? else { return Ok(None) };
         let float = Self { address, nonce, slot: gate.progress.next_slot };
         let Some(first) = float.signed(vault, node, gate, read)?.1.into_iter().next() else {
@@ -81,7 +90,8 @@ impl Float {
         let next = nonce(node, self.address, at)?;
         let owners = node.try_read(self.address, getOwnersCall {}, at)?.unwrap_or_default();
         let threshold = node.try_read(self.address, getThresholdCall {}, at)?;
-        let threshold = threshold.map_or(usize::MAX, |it| it.saturating_to());
+        // Thieves can make a float say that it needs no signature, and it would then always have a call to run.
+        let threshold = threshold.map_or(usize::MAX, |it| it.saturating_to()).max(1);
         let mut calls = vec![];
         for slot in gate.slots.iter().filter(|it| self.nonce_of(it) >= next).take(IN_FLIGHT_MAX) {
             let signed = |purpose| {

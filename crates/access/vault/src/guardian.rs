@@ -21,9 +21,12 @@ use crate::{Error, Request, Reserve, Result, Round, Token, Vault};
 const DOUBTS_MAX: u8 = 3;
 /// As for a carrier.
 const IN_FLIGHT_MAX: usize = 16;
-/// A cancellation takes about 42,000, and a request's data is paid for by the byte.
+/// A cancellation takes about 42,000, and repeats the request's data.
 const CANCEL_GAS: u64 = 100_000;
-const GAS_PER_BYTE: u64 = 64;
+/// The most that Ethereum charges for a byte that is zero, and for any other. It covers their handling too.
+const GAS_PER_BYTE: [u64; 2] = [10, 40];
+/// Nodes may refuse a larger cancellation, and nothing runs after one that they refuse.
+const USUAL_BYTES_MAX: usize = 4_096;
 
 pub struct Guardian {
     vault: Vault,
@@ -103,7 +106,7 @@ impl Guardian {
             let verdict = self.verdicts.get(&(it.id, it.ready));
             verdict.is_some_and(|it| it.doubts == DOUBTS_MAX) && self.is_due(it, latest)
         }));
-        unwanted.sort_by_key(|it| (it.ready, it.id));
+        unwanted.sort_by_key(|it| (it.data.len().max(USUAL_BYTES_MAX), it.ready, it.id));
         unwanted.dedup_by_key(|it| it.id);
         let calls = Vec::from_iter(unwanted.iter().map(|it| it.cancellation(&self.vault)));
         if calls != *cancelled {
@@ -118,8 +121,10 @@ impl Guardian {
         let fails = |it| matches!(self.node.attempt(self.sender.address(), it, latest), Ok(None));
         let calls =
             Vec::from_iter(calls.iter().filter(|it| !fails(it)).take(IN_FLIGHT_MAX).cloned());
-        let bytes = calls.iter().map(|it| it.data.len() as u64).max().unwrap_or(0);
-        match self.sender.pursue(latest, &calls, CANCEL_GAS + GAS_PER_BYTE * bytes)? {
+        let gas = |call: &Call| {
+            CANCEL_GAS + call.data.iter().map(|it| GAS_PER_BYTE[usize::from(*it != 0)]).sum::<u64>()
+        };
+        match self.sender.pursue(latest, &calls, gas)? {
             0 => {}
             count => tracing::warn!(count, "cancelling requests on the reserve"),
         }

@@ -13,7 +13,7 @@ use wire::{Amount, GateItem, Key, Redemption};
 
 use crate::cursor::ITEMS_PER_BLOCK;
 use crate::file::STRIDE_MAX;
-use crate::{Error, Result, Token, Vault};
+use crate::{Error, Result, Token, Vault, parse_address};
 
 /// How many items a block may have for what its transfers have past the greatest [`Amount`]. Each hundred
 /// take a report, and a block's items must stay under [`ITEMS_PER_BLOCK`].
@@ -180,7 +180,15 @@ impl<'a> Reader<'a> {
         if let Some((float, Entry::Used { redemption: Some(paid), has_moved, .. })) =
             running.map(|(float, it)| (float, &mut self.entries[it]))
         {
-            *has_moved |= from == float && paid.asset == token.asset && !value.is_zero();
+            // Thieves can make a float log anything, and a replaced one is still read after its theft.
+            let is_enough = match float == self.float {
+                true => !value.is_zero(),
+                false => {
+                    parse_address(&paid.to).is_ok_and(|it| it == to)
+                        && value >= token.raw(paid.amount)
+                }
+            };
+            *has_moved |= from == float && paid.asset == token.asset && is_enough;
         }
         let flow = self.flows.entry(token.address).or_default();
         match [from, to].map(|it| it == self.float || it == self.vault.reserve) {
@@ -288,7 +296,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_payment_inside_another_lends_it_no_success() {
+    fn a_payment_takes_no_success_from_one_inside_it_or_from_a_replaced_floats_word() {
         let [reserve, float, token, payee] = [1, 2, 3, 4].map(Address::repeat_byte);
         let file = format!(
             "deployment = '{}'\nledger = 1\nchain_id = 1\nstart = 0\nstride = 1\nreserve = '{reserve}'
@@ -319,30 +327,33 @@ mod tests {
             };
             Log { address: float, data: started.encode_log_data() }
         };
-        let moved = Transfer { from: float, to: payee, value: U256::from(5) }.encode_log_data();
+        let pay = |to, value: u64| {
+            let data = Transfer { from: float, to, value: U256::from(value) }.encode_log_data();
+            Log { address: token, data }
+        };
         let end = ExecutionSuccess { txHash: B256::ZERO, payment: U256::ZERO }.encode_log_data();
-        let (moved, end) = (Log { address: token, data: moved }, Log { address: float, data: end });
-        for (logs, expected) in [
-            (
-                [start(1), start(2), moved.clone(), end.clone(), end.clone()],
-                [(1, false), (2, true)],
-            ),
-            ([start(1), start(2), end.clone(), moved, end], [(1, true), (2, false)]),
-        ] {
+        let (moved, end) = (pay(payee, 5), Log { address: float, data: end });
+        let outcomes = |is_replaced: bool, logs: &[Log]| {
             let mut reader = Reader::new(&vault, 0);
-            reader.read(&Executed {
-                hash: B256::ZERO,
-                to: None,
-                input: Default::default(),
-                logs: logs.into(),
-            });
+            if is_replaced {
+                (reader.float, reader.outgoing) = (Address::ZERO, Some(float));
+            }
+            let (input, logs) = (Default::default(), logs.into());
+            reader.read(&Executed { hash: B256::ZERO, to: None, input, logs });
             let outcome = |entry: &Entry| match entry {
                 Entry::Used { redemption, succeeded, .. } => {
                     (redemption.as_ref().unwrap().id, *succeeded)
                 }
                 Entry::Deposit { .. } => panic!("nothing was deposited"),
             };
-            assert_eq!(Vec::from_iter(reader.entries.iter().map(outcome)), expected);
+            Vec::from_iter(reader.entries.iter().map(outcome))
+        };
+        let inner_pays = [start(1), start(2), moved.clone(), end.clone(), end.clone()];
+        assert_eq!(outcomes(false, &inner_pays), [(1, false), (2, true)]);
+        let outer_pays = [start(1), start(2), end.clone(), moved, end.clone()];
+        assert_eq!(outcomes(false, &outer_pays), [(1, true), (2, false)]);
+        for (to, value, is_paid) in [(payee, 5, true), (payee, 4, false), (token, 5, false)] {
+            assert_eq!(outcomes(true, &[start(1), pay(to, value), end.clone()]), [(1, is_paid)]);
         }
     }
 }

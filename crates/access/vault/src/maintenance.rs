@@ -1,4 +1,4 @@
-//! The float's transactions that pay no owner: refills, and changes of signer.
+//! The float's transactions that pay no owner: refills, changes of signer, and a new float's first.
 //!
 //! Signers ask the gate for a slot in a report, so they must all want the same. They go by the report's
 //! block, and by the unpaid total in coarse steps, since owners raise that at any moment.
@@ -11,6 +11,7 @@ use chain::abi::Safe::{getOwnersCall, swapOwnerCall};
 use chain::{Address, Call, Head, Node};
 use wire::{Amount, AssetId, GATE_CALLS_MAX, GatePhase, GateView, SlotPurpose};
 
+use crate::payment::NOTHING;
 use crate::{Balances, Reserve, Result, Token, Vault};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub(crate) enum Maintenance {
         asset: AssetId,
         amount: Amount,
     },
+    /// Does nothing, but ends the float before this one's use of slots.
+    Start,
     /// A Safe keeps its owners in a linked list, so it needs the one before.
     ReplaceSigner {
         previous: Address,
@@ -36,6 +39,7 @@ impl fmt::Display for Maintenance {
         match self {
             Self::RequestRefill { asset, amount } => write!(out, "request-refill {asset} {amount}"),
             Self::CollectRefill { asset, amount } => write!(out, "collect-refill {asset} {amount}"),
+            Self::Start => write!(out, "start-float"),
             Self::ReplaceSigner { previous, old, next } => {
                 write!(out, "replace-signer {old} {next} {previous}")
             }
@@ -54,6 +58,7 @@ impl Maintenance {
                 asset: AssetId(asset.parse().ok()?),
                 amount: amount.parse().ok()?,
             },
+            ["start-float"] => Self::Start,
             ["replace-signer", old, next, previous] => {
                 let [old, next, previous] = [old, next, previous].map(|it| it.parse().ok());
                 Self::ReplaceSigner { previous: previous?, old: old?, next: next? }
@@ -70,7 +75,7 @@ impl Maintenance {
     pub fn asset(self) -> Option<AssetId> {
         match self {
             Self::RequestRefill { asset, .. } | Self::CollectRefill { asset, .. } => Some(asset),
-            Self::ReplaceSigner { .. } => None,
+            Self::Start | Self::ReplaceSigner { .. } => None,
         }
     }
 
@@ -86,6 +91,7 @@ impl Maintenance {
                 let Call { to: target, data } = refill(asset, amount)?;
                 Call::new(vault.reserve, &executeCall { target, data })
             }
+            Self::Start => NOTHING,
             Self::ReplaceSigner { previous, old, next } => {
                 Call::new(float, &swapOwnerCall { previous, old, next })
             }
@@ -152,7 +158,8 @@ pub(crate) fn due(
     }
     let float = vault.float_at(at.number);
     let refills = stocks.iter().filter_map(|it| it.refill(vault, reserve, at));
-    for wanted in replacement(vault, node, at).into_iter().chain(refills) {
+    let start = vault.outgoing(node, at.number, at)?.map(|_| Maintenance::Start);
+    for wanted in start.into_iter().chain(replacement(vault, node, at)).chain(refills) {
         // One that would fail would be asked for again and again, at the carrier's cost.
         if let Some(call) = wanted.call(vault, float).filter(|_| !busy.contains(&wanted.asset()))
             && node.attempt(float, &call, at)?.is_some()

@@ -6,13 +6,16 @@ use chain::abi::AccessManager::{RoleGranted, executeCall};
 use chain::abi::Safe::{SafeMultiSigTransaction, setupCall, swapOwnerCall};
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
 use chain::abi::Token::{Approval, Transfer, transferCall};
-use chain::{Address, Code, Executed, Filter, Head, Log, Node};
+use chain::{Address, Code, Executed, Filter, Head, Log, Node, U256};
 
 use crate::{Error, Reserve, Result, Vault};
 
 /// `vault create` waits five minutes at most for each of its transactions, and Ethereum makes this many
 /// blocks in over three hours.
 const FOUNDING_BLOCKS_MAX: u64 = 1_000;
+
+/// Bounds how many of a float's transactions are in memory.
+const PAST_BLOCKS_AT_ONCE: u64 = 10_000;
 
 fn unpublished() -> Error {
     let cause = "the transactions in `deployed_by` did not deploy just the published contracts";
@@ -126,27 +129,34 @@ impl Vault {
                 && self.has_code(node, at, (factory, Code::SafeFactory))?
                 && self.has_code(node, at, (singleton, Code::Safe))?
             {
-                let former = setup.owners.iter().filter(|it| !self.signers.contains(it)).count();
-                let acted_alone = former >= setup.threshold.saturating_to();
-                return if acted_alone { self.check_past(node, float, block, at) } else { Ok(()) };
+                let has_always_been_theirs = setup.threshold >= U256::from(self.threshold)
+                    && setup.owners.iter().all(|it| self.signers.contains(it));
+                return match has_always_been_theirs {
+                    true => Ok(()),
+                    false => self.check_past(node, float, block, at),
+                };
             }
         }
         Err(unpublished())
     }
 
-    /// Owners who have left could have planted a key or an allowance, so they must have run only the calls
-    /// that signers make.
+    /// Other owners, or fewer, could have planted a key or an allowance, so the float must have run only the
+    /// calls that signers make.
     fn check_past(&self, node: &Node, float: Address, first: u64, at: &Head) -> Result<()> {
         let topics = vec![vec![SafeMultiSigTransaction::SIGNATURE_HASH]];
         let filter = Filter { addresses: vec![float], topics };
-        for (block, log) in node.search(&filter, first, at.number)? {
-            let is_usual = SafeMultiSigTransaction::decode_log_data(&log).is_ok_and(|it| {
+        let is_usual = |log: &Log| {
+            SafeMultiSigTransaction::decode_log_data(log).is_ok_and(|it| {
                 let is_token = self.tokens.iter().any(|token| token.address == it.to);
                 it.operation == 0
                     && (!is_token || it.data.starts_with(&transferCall::SELECTOR))
                     && (it.to != float || it.data.starts_with(&swapOwnerCall::SELECTOR))
-            });
-            if !is_usual {
+            })
+        };
+        for first in (first..=at.number).step_by(PAST_BLOCKS_AT_ONCE as usize) {
+            let found =
+                node.search(&filter, first, at.number.min(first + PAST_BLOCKS_AT_ONCE - 1))?;
+            if let Some((block, _)) = found.iter().find(|it| !is_usual(&it.1)) {
                 let cause = format!("the float made a call in block {block} that no signer makes");
                 return Err(Error::Unsound(cause));
             }

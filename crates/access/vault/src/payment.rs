@@ -15,7 +15,7 @@ const CALL_GAS: u64 = 300_000;
 /// That, with the Safe's own work for nine signatures.
 pub(crate) const TRANSACTION_GAS: u64 = CALL_GAS + 200_000;
 
-const NOTHING: Call = Call { to: Address::ZERO, data: Bytes::new() };
+pub(crate) const NOTHING: Call = Call { to: Address::ZERO, data: Bytes::new() };
 
 /// Takes `0x` and 40 hex digits. If their case is mixed, it must be the address's checksum.
 pub fn parse_address(text: &str) -> Result<Address> {

@@ -15,6 +15,8 @@ type Answer<T = Value> = Result<T, String>;
 
 const MINED_AT_ONCE_MAX: u64 = 10_000;
 const POOL_MAX: usize = 1_000;
+/// As Ethereum has it.
+const TRANSACTION_GAS_MAX: u64 = 1 << 24;
 
 fn parse<T: DeserializeOwned>(value: &Value) -> Answer<T> {
     T::deserialize(value).map_err(|error| format!("invalid params: {error}"))
@@ -137,6 +139,8 @@ impl Blocks {
         let outbids = |old: &TxEnvelope| it.max_fee_per_gas() / 11 >= old.max_fee_per_gas() / 10;
         let refusal = if it.chain_id() != Some(Simulated::CHAIN_ID) {
             "invalid chain id"
+        } else if it.gas_limit() > TRANSACTION_GAS_MAX {
+            "transaction gas limit too high"
         } else if it.nonce() < self.latest().state.nonce(sender) {
             "nonce too low"
         } else if !self.pool.get(&(sender, it.nonce())).is_none_or(outbids) {

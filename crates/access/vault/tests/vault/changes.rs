@@ -14,6 +14,7 @@ on_both_chains! {
     a_guardian_is_not_removed_before_its_successor_can_cancel,
     a_token_pays_nothing_before_its_first_block,
     a_payment_that_was_signed_for_a_replaced_float_is_paid_once,
+    a_new_float_starts_with_no_withdrawal,
     a_replaced_float_uses_no_slot_once_its_successor_has,
 }
 
@@ -151,4 +152,29 @@ fn a_replaced_float_uses_no_slot_once_its_successor_has(chain: Chain) {
         (slot, usd(WEALTH - 970))
     );
     world.assert_exact();
+}
+
+fn a_new_float_starts_with_no_withdrawal(chain: Chain) {
+    let mut world = World::funded(chain);
+    replace_float(&mut world);
+    world.start_carrier();
+    world.settle();
+    let slot = world.gate().progress.next_slot;
+    world.steal(4, Call { to: address("thief"), data: Default::default() }).unwrap();
+    world.settle();
+    assert_eq!((world.gate().progress.next_slot, world.gate().slots), (slot, vec![]));
+}
+
+#[test]
+fn a_replaced_float_that_never_runs_its_payment_is_given_up() {
+    let mut world = World::funded(Chain::simulated());
+    world.withdraw("ann", 10);
+    world.report();
+    replace_float(&mut world);
+    let signatures = world.gate().slots[0].endorsements.clone();
+    for is_over in [false, false, true] {
+        world.chain.mine(2_450);
+        (0..5).for_each(|_| world.report());
+        assert_eq!(world.gate().slots[0].endorsements != signatures, is_over);
+    }
 }

@@ -132,12 +132,17 @@ fn a_float_that_its_founder_owned_first_gets_no_deposit(chain: Chain) {
     let first = node.executed(&node.head(block).unwrap()).unwrap().remove(0);
     let (old, next) = (address("signer 0"), address("successor"));
     let payment = Token::transferCall { to: old, value: U256::ZERO }.abi_encode().into();
-    for (salt, data, expected) in [(1, payment, ""), (2, approval("founder", 1), "no signer makes")]
-    {
-        // The founder has the key of its one owner.
+    let (approval, refusal) = (approval("founder", 1), "no signer makes");
+    for (salt, owners, data, expected) in [
+        (1, vec![old], payment, ""),
+        (2, vec![old], approval.clone(), refusal),
+        (3, sound.signers.clone(), approval, refusal),
+    ] {
+        // The founder has one owner's key, which is enough at first.
+        let is_alone = owners.len() == 1;
         let mut create = createProxyWithNonceCall::abi_decode(&first.input).unwrap();
         let (setup, threshold) = (setupCall::abi_decode(&create.setup).unwrap(), U256::from(1));
-        create.setup = setupCall { owners: vec![old], threshold, ..setup }.abi_encode().into();
+        create.setup = setupCall { owners, threshold, ..setup }.abi_encode().into();
         create.salt = U256::from(salt);
         let made =
             world.chain.sender("founder").run(&Call::new(first.to.unwrap(), &create)).unwrap();
@@ -145,9 +150,10 @@ fn a_float_that_its_founder_owned_first_gets_no_deposit(chain: Chain) {
         let float = logs.next().unwrap().proxy;
         world.vault.float = float;
         world.steal(1, Call { to: token, data }).unwrap();
-        world
-            .steal(1, Call::new(float, &swapOwnerCall { previous: SAFE_SENTINEL, old, next }))
-            .unwrap();
+        if is_alone {
+            let swap = swapOwnerCall { previous: SAFE_SENTINEL, old, next };
+            world.steal(1, Call::new(float, &swap)).unwrap();
+        }
 
         // All that was before the reserve's first block.
         let mut vault = world.chain.found(|it| it.vault(sound.clone()));
@@ -156,7 +162,9 @@ fn a_float_that_its_founder_owned_first_gets_no_deposit(chain: Chain) {
         operators.run(&Call::new(vault.reserve, &grant)).unwrap();
         operators.run(&vault.stop_float(0)).unwrap();
         (vault.float, vault.deployed_by[0]) = (float, made.transaction_hash);
-        (vault.signers, vault.threshold) = (vec![next], 1);
+        if is_alone {
+            (vault.signers, vault.threshold) = (vec![next], 1);
+        }
         world.chain.pass(5 * DAY);
         let found = faults(&world, &vault);
         assert!(found.contains(expected) && found.is_empty() == expected.is_empty(), "{found}");

@@ -17,6 +17,7 @@ on_both_chains! {
     a_guardian_cancels_a_refill_for_units_that_were_never_deposited,
     a_guardian_without_a_ledger_keeps_only_what_it_has_accounted_for,
     operators_and_the_trustee_wait_in_public,
+    a_padded_request_keeps_no_other_from_being_cancelled,
     a_founder_or_operators_who_keep_a_way_in_get_no_deposit,
 }
 
@@ -243,4 +244,40 @@ fn a_founder_or_operators_who_keep_a_way_in_get_no_deposit(chain: Chain) {
     let notice = scheduleCall { target: sound.reserve, data, when: Default::default() };
     world.chain.sender("operators").run(&Call::new(sound.reserve, &notice)).unwrap();
     assert!(fault(sound.clone()).contains("can change the reserve's rules from"));
+}
+
+/// Has the trustee ask for the reserve, with `padding` after the call.
+fn request_padded(world: &World, padding: Vec<u8>) {
+    let data = [&transfer(world, address("trustee"), 1_900)[..], &padding].concat().into();
+    let request = scheduleCall { target: world.token().address, data, when: Default::default() };
+    world.chain.sender("trustee").run(&Call::new(world.vault.reserve, &request)).unwrap();
+}
+
+fn a_padded_request_keeps_no_other_from_being_cancelled(chain: Chain) {
+    let mut world = World::funded(chain);
+    for padding in [vec![0; 300_000], vec![1; 50_000], vec![]] {
+        request_padded(&world, padding);
+    }
+    world.guard();
+    world.chain.mine(3);
+    assert_eq!(reserve(&world).requests().count(), 0);
+}
+
+/// An open bug: `journal/bugs/vault/a-padded-request-is-not-cancelled.md`.
+#[test]
+#[should_panic(expected = "the guardian could not cancel it")]
+fn a_request_that_no_transaction_can_repeat_is_cancelled() {
+    let mut world = World::funded(Chain::simulated());
+    request_padded(&world, vec![1; 500_000]);
+    world.chain.pass(1);
+    request_padded(&world, vec![]);
+    world.guard();
+    let left = Vec::from_iter(reserve(&world).requests().map(|it| it.data.len() > 500_000));
+    assert!(!left.contains(&false) && world.problems.contains("unknown_request"));
+
+    // The operators remove the trustee at once.
+    world.vault.trustee = None;
+    assert_eq!(apply(&world), 1);
+    world.deposit("ann", 1);
+    assert!(left.is_empty(), "the guardian could not cancel it");
 }

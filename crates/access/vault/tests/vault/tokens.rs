@@ -238,7 +238,7 @@ fn a_deposit_whose_token_hides_its_balances_is_parked(chain: Chain) {
     let (token, latest) = (world.token().address, world.chain.node.latest().unwrap());
     let calls = [world.deposit_call("ann", 7).unwrap(), Call::new(token, &pauseCall { how: 3 })];
     world.chain.steer("evm_setAutomine", json!(false));
-    assert_eq!(world.chain.sender("ann").pursue(&latest, &calls, 100_000).unwrap(), 2);
+    assert_eq!(world.chain.sender("ann").pursue(&latest, &calls, |_| 100_000).unwrap(), 2);
     world.chain.mine(1);
     world.chain.steer("evm_setAutomine", json!(true));
     world.call_token("issuer", pauseCall { how: 0 });
@@ -323,7 +323,10 @@ fn a_crowded_block_spans_reports(chain: Chain) {
     let (calls, latest) =
         (vec![world.deposit_call("ann", 2).unwrap(); 210], world.chain.node.latest());
     world.chain.steer("evm_setAutomine", json!(false));
-    assert_eq!(world.chain.sender("ann").pursue(&latest.unwrap(), &calls, 100_000).unwrap(), 210);
+    assert_eq!(
+        world.chain.sender("ann").pursue(&latest.unwrap(), &calls, |_| 100_000).unwrap(),
+        210
+    );
     world.chain.mine(1 + Simulated::FINALITY);
     world.chain.steer("evm_setAutomine", json!(true));
     while world.free("ann") == Amount::ZERO {
