@@ -14,7 +14,7 @@ Inspection also judged only the present, so a founder [kept an allowance](bugs/v
 | --- | --- |
 | Accept any difference that `apply` would fix | A depositor's file could name a guardian that nobody means to appoint |
 | Accept a notice whenever it ends | One that ends in 100 years would excuse the same for good |
-| List the old roles in the file too, with dates | Another edit for everyone after the notice, and the chain has them already |
+| Excuse any present holder whose removal is under notice | This was the first version, and [a founder stayed behind it](bugs/vault/founder-stays-behind-a-notice.md). The file now names outgoing operators |
 | Withhold a signature until its token is in force | Slots run in order, so every other token would wait |
 
 ## What outlasts a role

@@ -80,17 +80,21 @@ impl Follower {
         }
     }
 
-    /// Learns the last final block, which it returns. A node that falls behind does not take it back.
+    /// Learns the last final block, which it returns. If the node goes back, so does this: its earlier word
+    /// may have been the wrong one.
     pub fn advance(&mut self) -> Result<Head> {
         let head = self.node.finalized()?;
-        let (last, last_hash, old) = (head.number, head.hash(), self.progress.finalized);
-        if let Some((number, _)) = old.filter(|it| last <= it.0) {
-            return match self.head(last)? {
-                Some(known) if known != head => {
-                    self.progress.finalized = Some((last, last_hash));
-                    Err(self.start_again(last))
-                }
-                _ => self.header(self.hashes[&number]),
+        let (last, last_hash) = (head.number, head.hash());
+        if self.progress.finalized.is_some_and(|it| last <= it.0) {
+            let known = match self.head(last) {
+                Err(error @ (Error::Unreachable(_) | Error::Busy(_))) => return Err(error),
+                known => known.ok().flatten(),
+            };
+            self.cut_back(last, last_hash);
+            return if known.is_some_and(|it| it == head) {
+                Ok(head)
+            } else {
+                Err(self.start_again(last))
             };
         }
         self.extend(last, last_hash);
@@ -224,6 +228,17 @@ impl Follower {
             self.progress.gaps.push(Gap { first, last, last_hash, parent, searched: last + 1 });
         }
         self.hashes.insert(last, last_hash);
+    }
+
+    fn cut_back(&mut self, last: u64, last_hash: B256) {
+        let Progress { finalized, logs, gaps, .. } = &mut self.progress;
+        *finalized = Some((last, last_hash));
+        logs.split_off(&(last + 1));
+        self.hashes.split_off(&(last + 1));
+        gaps.retain(|it| it.first <= last);
+        if let Some(gap) = gaps.last_mut().filter(|it| it.last > last) {
+            *gap = Gap { last, last_hash, ..*gap };
+        }
     }
 
     /// Forgets all but the last final block.

@@ -38,6 +38,9 @@ impl Vault {
         if gate.progress.mark.is_empty() || read < token.since {
             return Err(Error::NotReady("the gate's signers have yet to report this token".into()));
         }
+        for change in self.changes(&reserve) {
+            tracing::warn!("the vault's operators have yet to {}", change.purpose);
+        }
         if let short @ Amount(1..) = books.short() {
             tracing::warn!(
                 "the reserve is {short} short, and nothing is withdrawn until that is covered"

@@ -45,6 +45,8 @@ pub struct Vault {
     #[serde(with = "as_text")]
     pub delay: Span,
     pub operators: Address,
+    /// Those who hold that power until they have handed it over. A notice is only as good as its giver.
+    pub outgoing_operators: Option<Address>,
     pub guardians: Vec<Address>,
     pub trustee: Option<Address>,
     #[serde(rename = "token")]

@@ -1,6 +1,7 @@
 //! Checks that the contracts on the chain are the published ones, with the rules that the file promises.
 //!
 //! While a change that the file wants is under notice, both what is in force and what is to come are sound.
+//! But whoever can change the rules meanwhile must be in the file.
 
 use std::collections::BTreeMap;
 
@@ -91,8 +92,10 @@ impl Vault {
         let has_notice = |edit| self.notice(reserve, edit).is_some();
         for (member @ &(role, account), &Member { delay, since }) in &reserve.members {
             let is_like_successor = required.iter().any(|(it, own)| (it.0, *own) == (role, delay));
+            let may_leave =
+                role == GUARDIAN || role != PAYER && self.outgoing_operators == Some(account);
             let is_leaving =
-                role != PAYER && is_like_successor && has_notice(Edit::Revoke { role, account });
+                may_leave && is_like_successor && has_notice(Edit::Revoke { role, account });
             if !is_leaving && allowed.iter().all(|it| it.get(member) != Some(&delay)) {
                 faults.push(format!("{account} is {} with a delay of {delay} s", name(role)));
             }

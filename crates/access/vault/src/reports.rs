@@ -120,7 +120,7 @@ impl Signer {
         Ok(())
     }
 
-    /// A new gate credits nothing until the contracts are sound, and their delays are in force.
+    /// A new gate credits nothing until the contracts are sound, and their roles and delays are in force.
     ///
     /// A restore may take the cursor back to 0. But signers sign nothing before the opening, so a float
     /// that has been used shows that there was one.
@@ -131,7 +131,21 @@ impl Signer {
         }
         require_checked(&self.follower)?;
         let (latest, vault) = (self.follower.read_tail()?, &self.vault);
-        let inspect = |at| vault.inspect(&self.node, &Reserve::after(&self.follower, at));
+        let inspect = |at| {
+            let reserve = Reserve::after(&self.follower, at);
+            vault.inspect(&self.node, &reserve)?;
+            // A founder could otherwise stay in charge behind a notice.
+            match vault
+                .members(vault.float_at(at.number))
+                .keys()
+                .find(|it| !reserve.members.contains_key(it))
+            {
+                Some((_, it)) => {
+                    Err(Error::NotReady(format!("the vault opens once {it} has its role")))
+                }
+                None => Ok(()),
+            }
+        };
         inspect(&latest)?;
         inspect(finalized).map_err(|error| match error {
             Error::Chain(_) => error,

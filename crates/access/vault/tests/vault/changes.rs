@@ -11,6 +11,7 @@ use crate::world::*;
 
 on_both_chains! {
     deposits_and_cancellations_go_on_while_every_role_is_replaced,
+    a_vault_does_not_open_behind_a_notice,
     a_guardian_is_not_removed_before_its_successor_can_cancel,
     a_token_pays_nothing_before_its_first_block,
     a_payment_that_was_signed_for_a_replaced_float_is_paid_once,
@@ -25,6 +26,8 @@ fn deposits_and_cancellations_go_on_while_every_role_is_replaced(chain: Chain) {
     (world.vault.operators, world.vault.trustee) = (address("board"), Some(address("heir")));
     assert_eq!(world.deposit_call("ann", 1).unwrap_err().code(), "vault_unsound");
     apply(&world);
+    assert_eq!(world.deposit_call("ann", 1).unwrap_err().code(), "vault_unsound");
+    world.vault.outgoing_operators = Some(old.operators);
     let refusal = old.deposit(&world.chain.node, &world.gate(), (USD, usd(1)), account("ann"));
     assert_eq!(refusal.unwrap_err().code(), "vault_unsound");
     let guard = |world: &mut World, name| {
@@ -52,6 +55,20 @@ fn deposits_and_cancellations_go_on_while_every_role_is_replaced(chain: Chain) {
     assert!(is_guarded_by(&mut world, "successor"));
     assert_eq!(world.free("ann"), usd(1_009));
     world.assert_exact();
+}
+
+fn a_vault_does_not_open_behind_a_notice(chain: Chain) {
+    let mut world = World::unopened(chain);
+    world.vault.outgoing_operators = Some(world.vault.operators);
+    world.vault.operators = address("board");
+    apply(&world);
+    world.start_all();
+    world.chain.pass(7 * DAY);
+    world.settle();
+    assert_eq!((world.gate().progress.cursor, &world.problems), (0, &["not_ready"].into()));
+    apply(&world);
+    world.settle();
+    world.deposit("ann", 1);
 }
 
 fn a_guardian_is_not_removed_before_its_successor_can_cancel(chain: Chain) {

@@ -39,6 +39,40 @@ fn a_guardian_cancels_a_request_that_the_nodes_index_leaves_out() {
     assert_eq!((reserve(&world).requests().count(), &world.problems), (0, &[].into()));
 }
 
+#[test]
+fn a_guardian_recovers_from_a_final_block_of_another_chain() {
+    for blocks_meanwhile in [0, 10] {
+        let (mut world, other) = (World::funded(Chain::simulated()), Chain::simulated());
+        let mut move_to = |node: &Node| {
+            let saved = world.guardian.as_ref().unwrap().follower.progress().clone();
+            world.nodes[GUARDIAN] = node.clone();
+            world.start_guardian("guardian");
+            world.guardian.as_mut().unwrap().follower.resume(saved);
+            world.guardian.as_mut().unwrap().round(None);
+            world.chain.node.clone()
+        };
+        other.mine(3_000);
+        let sound = move_to(&other.node);
+        sound.ask::<Value>("anvil_mine", json!([blocks_meanwhile])).unwrap();
+        move_to(&sound);
+        request_theft(&world);
+        world.guard();
+        assert_eq!((reserve(&world).requests().count(), &world.problems), (0, &[].into()));
+    }
+}
+
+#[test]
+fn a_follower_goes_back_with_its_node_and_keeps_what_it_has_checked() {
+    let mut world = World::funded(Chain::simulated());
+    world.chain.mine(1_000);
+    (0..2).for_each(|_| world.guard());
+    let before = world.chain.steer("evm_snapshot", Value::Null);
+    world.chain.mine(2);
+    world.guard();
+    world.chain.steer("evm_revert", before);
+    assert!(world.guardian.as_mut().unwrap().round(None).is_empty());
+}
+
 /// Fails every call after the first few.
 struct Rationed(Node, Arc<AtomicU32>);
 

@@ -186,6 +186,7 @@ impl World {
             threshold: 4,
             delay: DELAY_USUAL,
             operators: address("operators"),
+            outgoing_operators: None,
             guardians: vec![address("guardian")],
             trustee: Some(address("trustee")),
             tokens: vec![token],

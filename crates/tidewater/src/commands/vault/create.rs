@@ -171,6 +171,7 @@ impl Create {
             threshold: self.threshold.unwrap_or(count.min(count / 2 + 2)),
             delay: self.delay,
             operators: self.operators,
+            outgoing_operators: None,
             guardians: self.guardians.clone(),
             trustee: self.trustee,
             tokens,

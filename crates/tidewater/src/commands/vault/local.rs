@@ -218,6 +218,7 @@ fn deploy(
         threshold: QUORUM + 1,
         delay: DELAY,
         operators: sender.address(),
+        outgoing_operators: None,
         guardians: vec![address("guardian")?],
         trustee: None,
         tokens: vec![token],
