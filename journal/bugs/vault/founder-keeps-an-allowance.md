@@ -4,7 +4,7 @@
 
 **Cause.** Inspection went by the reserve's present roles. An AccessManager logs nothing for a call with no delay, and an admin's request to a token was ignored.
 
-**Fix.** Inspection covers [all that happened](../../in-force-and-wanted.md#what-outlasts-a-role): the blocks of the founding, the tokens' `Approval` logs, every request, and the first owners of the float.
+**Fix.** Inspection covers [all that happened](../../in-force-and-wanted.md#what-outlasts-a-role): the blocks of the founding, whose first admin must have sent the deployment itself, the tokens' `Approval` logs, every request, and the first owners of the float.
 
 **What is left.** A founder whose account had delegated code before the deployment can call the reserve with no transaction of its own. That is seen only in the token's logs, so a token that grants a power and logs nothing would hide it.
 

@@ -162,9 +162,9 @@ impl Node {
         Ok(transactions.into_iter().zip(receipts).map(join).collect())
     }
 
-    /// The input of each of a block's transactions that `from` sent to `to`.
-    pub fn sent(&self, head: &Head, from: Address, to: Address) -> Result<Vec<Bytes>> {
-        let sent = self.transactions(head)?.into_iter().filter(|it| it.to() == Some(to));
+    /// The input of each of a block's transactions that `from` sent to `to`, or with none to deploy.
+    pub fn sent(&self, head: &Head, from: Address, to: Option<Address>) -> Result<Vec<Bytes>> {
+        let sent = self.transactions(head)?.into_iter().filter(|it| it.to() == to);
         let sent = sent.filter(|it| it.recover_signer().is_ok_and(|it| it == from));
         Ok(sent.map(|it| it.input().clone()).collect())
     }

@@ -51,8 +51,13 @@ impl Vault {
                 && Code::AccessManager.is_deployed_by(bytecode, self.chain_id);
             RoleGranted::decode_log_data(granted).ok().filter(|_| is_published)
         };
-        let first = node.executed(&node.head(self.start)?)?;
-        let founder = first.iter().find_map(deploys).ok_or_else(unpublished)?.account;
+        let first = node.head(self.start)?;
+        let founder =
+            node.executed(&first)?.iter().find_map(deploys).ok_or_else(unpublished)?.account;
+        // A contract as the first admin could call the reserve with no transaction to show it.
+        if node.sent(&first, founder, None)?.is_empty() {
+            return Err(unpublished());
+        }
         if reserve.history.founder != Some(founder) {
             return Err(unanswered("the reserve's first logs"));
         }
@@ -77,7 +82,7 @@ impl Vault {
             !topics.first().is_some_and(|it| usual.contains(it))
                 && (topics.contains(&word) || has_bytes(&log.data.data, &word[..]))
         };
-        let sent = node.sent(head, founder, self.reserve)?;
+        let sent = node.sent(head, founder, Some(self.reserve))?;
         if sent.iter().any(|it| has_bytes(it, &executeCall::SELECTOR))
             || node.logs(head, &[Filter { addresses, topics: vec![] }])?.iter().any(names_reserve)
         {

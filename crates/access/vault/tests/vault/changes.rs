@@ -188,6 +188,8 @@ fn a_replaced_float_that_never_runs_its_payment_is_given_up() {
     world.withdraw("ann", 10);
     world.report();
     replace_float(&mut world);
+    world.vault.stride = 50;
+    (0..5).for_each(|seat| world.start_signer(seat, &format!("successor {seat}")));
     let signatures = world.gate().slots[0].endorsements.clone();
     for is_over in [false, false, true] {
         world.chain.mine(2_450);

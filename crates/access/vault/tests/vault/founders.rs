@@ -19,6 +19,7 @@ use crate::world::*;
 
 on_both_chains! {
     a_founder_who_uses_the_reserve_before_it_has_roles_gets_no_deposit,
+    a_reserve_whose_first_admin_did_not_deploy_it_gets_no_deposit,
     operators_who_have_the_reserve_call_a_token_get_no_deposit,
     a_float_that_its_founder_owned_first_gets_no_deposit,
 }
@@ -89,6 +90,18 @@ fn a_founder_who_uses_the_reserve_before_it_has_roles_gets_no_deposit(chain: Cha
         let found = faults(&world, &vault);
         assert!(found.contains(expected) && found.is_empty() == expected.is_empty(), "{found}");
     }
+}
+
+fn a_reserve_whose_first_admin_did_not_deploy_it_gets_no_deposit(chain: Chain) {
+    let world = World::open(chain);
+    let (node, mut vault) = (&world.chain.node, world.vault.clone());
+    let mut bytecode = node.executed(&node.head(vault.start).unwrap()).unwrap()[0].input.to_vec();
+    let admin = bytecode.len() - 20;
+    bytecode[admin..].copy_from_slice(&vault.float[..]);
+    let (reserve, made) = world.chain.sender("founder").deploy(&bytecode.into()).unwrap();
+    (vault.reserve, vault.start) = (reserve, made.block_number.to());
+    vault.deployed_by[1] = made.transaction_hash;
+    assert!(faults(&world, &vault).ends_with("did not deploy just the published contracts"));
 }
 
 fn operators_who_have_the_reserve_call_a_token_get_no_deposit(chain: Chain) {

@@ -12,6 +12,7 @@ use crate::world::*;
 on_both_chains! {
     a_majority_that_misdirects_a_deposit_gets_no_fourth_signature,
     a_majority_that_calls_a_payment_failed_gets_no_fourth_signature,
+    a_majority_that_hides_a_loss_gets_no_fourth_signature,
     a_majority_cannot_replace_an_honest_signer,
     a_node_that_changes_a_block_is_not_believed,
     a_signer_stops_if_a_final_block_is_replaced,
@@ -87,6 +88,22 @@ fn a_majority_that_calls_a_payment_failed_gets_no_fourth_signature(chain: Chain)
     world.assert_exact();
 }
 
+fn a_majority_that_hides_a_loss_gets_no_fourth_signature(chain: Chain) {
+    let mut world = World::funded(chain);
+    world.set_balance(world.vault.reserve, usd(1_880));
+    let lost = world.chain.node.latest().unwrap().number;
+    while !world.vault.has_read(&world.gate(), lost) {
+        (0..3).for_each(|seat| world.start_signer(seat, &format!("signer {seat}")));
+        lie(&mut world, |report| (report.reserves[0].held = usd(2_000), true).1);
+    }
+    world.withdraw("ann", 10);
+    world.settle();
+    assert_eq!(
+        (&world.gate().slots[0].endorsements, &world.problems),
+        (&vec![], &["reserve_short"].into())
+    );
+}
+
 fn a_majority_cannot_replace_an_honest_signer(chain: Chain) {
     let mut world = World::funded(chain);
     let [previous, old] = [3, 4].map(|seat| world.vault.signers[seat]);
@@ -123,11 +140,13 @@ fn a_node_that_changes_a_block_is_not_believed(chain: Chain) {
     world.deposit("ann", 5);
     let root = world.chain.node.latest().unwrap().receipts_root;
     world.chain.mine(8);
+    let last = world.chain.node.finalized().unwrap().parent_hash;
     let amounts = [5, 500].map(|it| format!("{:064x}", world.token().raw(usd(it))));
     for (method, texts) in [
         ("eth_getBlockReceipts", amounts),
         ("eth_getBlockByHash", ["ann", "thief"].map(|it| account(it).to_string())),
         ("eth_getBlockByHash", [root, !root].map(|it| it.to_string())),
+        ("eth_getBlockByNumber", [last, !last].map(|it| it.to_string())),
     ] {
         let node = Node::new(Arc::new(Liar(world.chain.node.clone(), method, texts)));
         for seat in 0..5 {
