@@ -51,6 +51,13 @@ sol! {
         function masterCopy() returns (address);
     }
 
+    /// What its owners may have done by hand. The lists of a Safe show all that these change.
+    interface SafeOwners {
+        function addOwnerWithThreshold(address owner, uint256 threshold);
+        function removeOwner(address previous, address owner, uint256 threshold);
+        function changeThreshold(uint256 threshold);
+    }
+
     interface SafeFactory {
         event ProxyCreation(address indexed proxy, address singleton);
 

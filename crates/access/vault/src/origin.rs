@@ -1,10 +1,11 @@
 //! Checks how the contracts were deployed. The right code is not enough: another constructor, a Safe's
 //! set-up call or its first owners, or the founder's own calls could have left a power that no list shows.
 
-use alloy_sol_types::{SolCall, SolEvent};
+use alloy_sol_types::{SolCall, SolEvent, SolInterface};
 use chain::abi::AccessManager::{RoleGranted, executeCall};
 use chain::abi::Safe::{SafeMultiSigTransaction, setupCall, swapOwnerCall};
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
+use chain::abi::SafeOwners::SafeOwnersCalls;
 use chain::abi::Token::{Approval, Transfer, transferCall};
 use chain::{Address, Code, Executed, Filter, Head, Log, Node, U256};
 
@@ -146,16 +147,18 @@ impl Vault {
     }
 
     /// Other owners, or fewer, could have planted a key or an allowance, so the float must have run only the
-    /// calls that signers make.
+    /// calls that signers make, and changes of owner.
     fn check_past(&self, node: &Node, float: Address, first: u64, at: &Head) -> Result<()> {
         let topics = vec![vec![SafeMultiSigTransaction::SIGNATURE_HASH]];
         let filter = Filter { addresses: vec![float], topics };
         let is_usual = |log: &Log| {
             SafeMultiSigTransaction::decode_log_data(log).is_ok_and(|it| {
                 let is_token = self.tokens.iter().any(|token| token.address == it.to);
+                let changes_owners = it.data.starts_with(&swapOwnerCall::SELECTOR)
+                    || SafeOwnersCalls::abi_decode(&it.data).is_ok();
                 it.operation == 0
                     && (!is_token || it.data.starts_with(&transferCall::SELECTOR))
-                    && (it.to != float || it.data.starts_with(&swapOwnerCall::SELECTOR))
+                    && (it.to != float || changes_owners)
             })
         };
         for first in (first..=at.number).step_by(PAST_BLOCKS_AT_ONCE as usize) {
