@@ -12,7 +12,7 @@ use wire::stream::Request;
 use wire::{Refusal, Role};
 
 use crate::backoff::Backoff;
-use crate::clock::LedgerClock;
+use crate::clock::{LedgerClock, READING_TIME_MAX};
 use crate::connection::LACKS_LEDGER;
 use crate::driver::Activity;
 use crate::feed_servers::FeedServers;
@@ -163,6 +163,11 @@ impl Redialer {
     /// Dials again if the server took longer than this to greet.
     pub fn leave_if_slower_than(&self, time: Duration) {
         self.state.current().filter(|it| it.greeting_time() > time).inspect(Connection::close);
+    }
+
+    /// Whether the last attempt to reach the gateway failed.
+    pub fn fails_to_dial(&self) -> bool {
+        self.state.gateway_trouble.lock().is_some()
     }
 
     pub fn clock(&self) -> &LedgerClock {
@@ -319,6 +324,9 @@ impl State {
 
     fn adopt(&self, connection: &Connection) {
         self.clock.set(connection.welcomed_at());
+        if connection.greeting_time() > READING_TIME_MAX.into() {
+            self.clock.doubt();
+        }
         self.connection.send_replace(Some(connection.clone()));
     }
 }
