@@ -67,6 +67,14 @@ changes! {
         TransfersAwaitCorrections,
     }
 
+    // The gate's queues.
+    V7 {
+        /// Smaller redemptions pass one that waits for two days at most.
+        PassingEnds,
+        /// Deposits that are parked together can all be assigned, although an amount cannot count them.
+        ParkedTogetherStayWhole,
+    }
+
     // The collateral ledger and its gate.
     V7 {
         /// A debt from a restore takes back the redemptions that wait for its owner's family.
