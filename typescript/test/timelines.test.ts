@@ -56,3 +56,21 @@ void test("a cancel passes a close that cannot read, which is then never sent", 
     [TABLE.actions.cancel],
   );
 });
+
+void test("a saved command names a term only after a restore", async (context) => {
+  const gateway = Object.assign(new StandIn(), { version: 7, term: 3 });
+  const client = await gateway.client(context);
+  const name = async () => (await client.draft(0, actions.release!, "1h")).request.slice(-8);
+  assert.equal(await name(), "00000000");
+  gateway.restores = [{ stamp: 9 }];
+  assert.equal(await name(), "00000006");
+});
+
+void test("a late order makes no later one wait for reads that fail", async (context) => {
+  const gateway = new StandIn();
+  gateway.answer = (copy) => (copy ? "signed placed" : "signed deadline_passed");
+  const client = await gateway.client(context, { orderDeadline: "10s" });
+  await assert.rejects(client.execute(0, TABLE.actions.order!), { code: "deadline_passed" });
+  gateway.isDeaf = true;
+  await client.execute(0, TABLE.actions.order!);
+});

@@ -11,9 +11,11 @@ use crate::world::*;
 
 on_both_chains! {
     deposits_and_cancellations_go_on_while_every_role_is_replaced,
+    a_vault_does_not_open_behind_a_notice,
     a_guardian_is_not_removed_before_its_successor_can_cancel,
     a_token_pays_nothing_before_its_first_block,
     a_payment_that_was_signed_for_a_replaced_float_is_paid_once,
+    a_new_float_starts_with_no_withdrawal,
     a_replaced_float_uses_no_slot_once_its_successor_has,
 }
 
@@ -24,6 +26,8 @@ fn deposits_and_cancellations_go_on_while_every_role_is_replaced(chain: Chain) {
     (world.vault.operators, world.vault.trustee) = (address("board"), Some(address("heir")));
     assert_eq!(world.deposit_call("ann", 1).unwrap_err().code(), "vault_unsound");
     apply(&world);
+    assert_eq!(world.deposit_call("ann", 1).unwrap_err().code(), "vault_unsound");
+    world.vault.outgoing_operators = Some(old.operators);
     let refusal = old.deposit(&world.chain.node, &world.gate(), (USD, usd(1)), account("ann"));
     assert_eq!(refusal.unwrap_err().code(), "vault_unsound");
     let guard = |world: &mut World, name| {
@@ -51,6 +55,20 @@ fn deposits_and_cancellations_go_on_while_every_role_is_replaced(chain: Chain) {
     assert!(is_guarded_by(&mut world, "successor"));
     assert_eq!(world.free("ann"), usd(1_009));
     world.assert_exact();
+}
+
+fn a_vault_does_not_open_behind_a_notice(chain: Chain) {
+    let mut world = World::unopened(chain);
+    world.vault.outgoing_operators = Some(world.vault.operators);
+    world.vault.operators = address("board");
+    apply(&world);
+    world.start_all();
+    world.chain.pass(7 * DAY);
+    world.settle();
+    assert_eq!((world.gate().progress.cursor, &world.problems), (0, &["not_ready"].into()));
+    apply(&world);
+    world.settle();
+    world.deposit("ann", 1);
 }
 
 fn a_guardian_is_not_removed_before_its_successor_can_cancel(chain: Chain) {
@@ -151,4 +169,31 @@ fn a_replaced_float_uses_no_slot_once_its_successor_has(chain: Chain) {
         (slot, usd(WEALTH - 970))
     );
     world.assert_exact();
+}
+
+fn a_new_float_starts_with_no_withdrawal(chain: Chain) {
+    let mut world = World::funded(chain);
+    replace_float(&mut world);
+    world.start_carrier();
+    world.settle();
+    let slot = world.gate().progress.next_slot;
+    world.steal(4, Call { to: address("thief"), data: Default::default() }).unwrap();
+    world.settle();
+    assert_eq!((world.gate().progress.next_slot, world.gate().slots), (slot, vec![]));
+}
+
+#[test]
+fn a_replaced_float_that_never_runs_its_payment_is_given_up() {
+    let mut world = World::funded(Chain::simulated());
+    world.withdraw("ann", 10);
+    world.report();
+    replace_float(&mut world);
+    world.vault.stride = 50;
+    (0..5).for_each(|seat| world.start_signer(seat, &format!("successor {seat}")));
+    let signatures = world.gate().slots[0].endorsements.clone();
+    for is_over in [false, false, true] {
+        world.chain.mine(2_450);
+        (0..5).for_each(|_| world.report());
+        assert_eq!(world.gate().slots[0].endorsements != signatures, is_over);
+    }
 }

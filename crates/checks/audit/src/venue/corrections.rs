@@ -182,6 +182,25 @@ impl Venue {
         }
     }
 
+    /// The least of an account's cash that a transfer must leave for the pending corrections.
+    pub(super) fn kept_for_corrections(&self, account: Key) -> Wide {
+        // One that has no claim may have closed and lost its share.
+        let given = self.write_downs.given_by(account);
+        let is_known = given > ZERO && self.knows_proceeds() && !self.corrections.has_gaps;
+        if !is_known || !self.version.has(Change::TransfersAwaitCorrections) {
+            return ZERO;
+        }
+        let gain =
+            self.world.now().standing(self.book(account)).balance() - self.proceeds.of(account);
+        let kept = |pending: &Pending| {
+            let own = pending.shares.get(&account)?;
+            let most =
+                (own.balance - own.proceeds - own.given).min(self.write_downs.owed() - given);
+            Some(most.min(gain) - pending.rounding * Wide(8))
+        };
+        self.corrections.pending.iter().filter_map(kept).fold(ZERO, Wide::max)
+    }
+
     pub(super) fn start_correction(
         &mut self,
         markets: &[MarketId],
@@ -220,7 +239,11 @@ impl Venue {
                 // A late seizure may have cut the balance since the venue looked.
                 if is_paused { change } else { change.min(balance.max(won)).max(ZERO) }
             } else {
-                let refund = (-change).min(given) - forgiven.get(&account).copied().unwrap_or(ZERO);
+                let forgiven = forgiven.get(&account).copied().unwrap_or(ZERO);
+                let refund = match self.version.has(Change::BankruptsPassOnWriteDowns) {
+                    true => (-change - forgiven).min(given),
+                    false => (-change).min(given) - forgiven,
+                };
                 surely_returned += refund.max(ZERO);
                 -refund.max(ZERO)
             };

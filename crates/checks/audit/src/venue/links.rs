@@ -179,8 +179,15 @@ impl Venue {
         if !self.is_v3() || bound.fresh || bound.upper.is_none() && lean == Lean::Surely {
             return false;
         }
+        // No record gives a retired link's lag, so its wait was counted with the greatest.
+        let for_lag = match bound.is_retired()
+            && self.version.has(Change::RetiredLiensKeepTheirEnds)
+        {
+            true => self.outage_wait().min(Span(LAGS_AWAITED * self.world.protocol.stale_after.0)),
+            false => Span(0),
+        };
         match lean {
-            Lean::Surely => it.awaited.contains_key(&ledger) && !it.is_disturbed,
+            Lean::Surely => it.awaited.get(&ledger) > Some(&for_lag) && !it.is_disturbed,
             Lean::Maybe => it.awaited.contains_key(&ledger) || !self.knows_waits(),
         }
     }
@@ -243,7 +250,8 @@ impl Venue {
 
     /// Whether a grace excuses a lapsed claim, or a seizure, on a lien with this expiry.
     pub(super) fn is_excused(&self, lien: LienId, expiry: Height, lean: Lean) -> bool {
-        let may_have_expired = self.world.scene.may_have_expired(lien, expiry);
+        let may_have_expired = self.world.scene.may_have_expired(lien, expiry)
+            || self.world.scene.bound(lien.ledger).upper.is_some_and(Height::is_unanswered);
         (self.is_in_grace(lien.ledger) || lean == Lean::Maybe && self.lapses.graces_unknown)
             && (!may_have_expired
                 || !self.is_v3()
@@ -258,8 +266,9 @@ impl Venue {
         let waits = !self.seals_claims()
             || self.is_in_grace(claim.lien.ledger)
             || lean == Lean::Surely && self.lapses.graces_unknown;
-        now.is_near_end(claim.lien, claim.expiry)
-            && (!waits || now.heights_left(claim) <= self.world.protocol.window() / 2)
+        lean == Lean::Maybe && self.world.scene.bound(claim.lien.ledger).is_retired()
+            || now.is_near_end(claim.lien, claim.expiry)
+                && (!waits || now.heights_left(claim) <= self.world.protocol.window() / 2)
     }
 
     pub(super) fn require_no_wait(&self, what: &str, out: &mut Findings) {

@@ -217,12 +217,12 @@ impl Scene {
     /// The upper bound that says which liens are near their ends. After an outage that nothing measured, it is the estimate.
     pub fn upper_for_ends(&self, ledger: LedgerId) -> Option<Height> {
         let retired = self.retired_uppers.get(ledger.index()).copied().flatten();
-        retired.or(self.bound(ledger).upper.map(Height::estimate))
+        retired.or(self.bound(ledger).upper.map(Height::for_ends))
     }
 
     /// Whether the lien may have ended, or its ledger is retired.
     pub fn may_have_expired(&self, lien: LienId, expiry: Height) -> bool {
-        self.bound(lien.ledger).upper.map(Height::estimate) >= Some(self.end(lien, expiry))
+        self.bound(lien.ledger).upper.map(Height::for_ends) >= Some(self.end(lien, expiry))
     }
 
     /// The collateral ledgers.
@@ -280,6 +280,11 @@ impl Valuer<'_> {
     pub fn is_near_end(self, lien: LienId, expiry: Height) -> bool {
         let (end, window) = (self.scene.end(lien, expiry), self.world.protocol.window());
         self.scene.upper_for_ends(lien.ledger).is_some_and(|upper| upper.until(end) <= window)
+    }
+
+    /// No record gives a retired ledger's upper bound, so the audit knows only the least that it can be.
+    pub fn may_be_near_end(self, lien: LienId, expiry: Height) -> bool {
+        self.is_near_end(lien, expiry) || self.scene.bound(lien.ledger).is_retired()
     }
 
     pub fn has_lapsed_claim(self, book: &Book) -> bool {

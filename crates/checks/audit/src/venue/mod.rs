@@ -33,6 +33,7 @@ mod order_options;
 mod orders;
 mod outlook;
 mod overtime;
+mod passing;
 mod patrol;
 mod preferences;
 mod prices;
@@ -507,9 +508,11 @@ impl Venue {
             Event::Paused { pause } => self.change_pause(pause, out),
             Event::Bankruptcy { account, ref anchors, shortfall } => {
                 self.note_forgiven(account, shortfall);
+                self.expect_passing(account, anchors, out);
                 self.check_bankruptcy(account, anchors, out)
             }
             Event::WriteDown { loss, gains } => self.start_write_down(loss, gains, out),
+            Event::WriteDownPassed { from, to, value } => self.pass_on(from, to, value, out),
             Event::Repayment { value, owed } => self.start_repayment(value, owed, out),
             Event::Correction { ref markets, value } => self.start_correction(markets, value, out),
             Event::LockReturned { account, ref claim, amount, .. } => {
@@ -525,7 +528,8 @@ impl Venue {
                 self.resend(Message::Payout { payout, to, asset, amount }, asset, out)
             }
             Event::Cash { account, reason, change, cash } => {
-                if self.book(account).claims.is_empty() && self.book(account).cash == ZERO {
+                let book = self.book(account);
+                if book.claims.is_empty() && book.cash == ZERO && !book.has_positions() {
                     self.fees.allow_reset(account);
                     self.options.forget_groups(account);
                 }

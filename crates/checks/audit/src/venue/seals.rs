@@ -93,7 +93,7 @@ impl Venue {
             Lean::Surely => {
                 self.seals.sealed.get(&lien.ledger) >= Some(&self.world.scene.end(lien, expiry))
             }
-            Lean::Maybe => self.seals_claims() && self.world.now().is_near_end(lien, expiry),
+            Lean::Maybe => self.seals_claims() && self.world.now().may_be_near_end(lien, expiry),
         }
     }
 
@@ -148,7 +148,7 @@ impl Venue {
     ) -> Wide {
         // It counts while the lapse of another lien that may have expired is being served.
         let has_no_turn = |ledger| {
-            let upper = self.world.scene.bound(ledger).upper.map(Height::estimate);
+            let upper = self.world.scene.bound(ledger).upper.map(Height::for_ends);
             self.seals.sealed.get(&ledger).copied() >= upper
         };
         let is_unreliable = |it @ &&(Seizure { lien, .. }, expiry): &&(Seizure, Height)| {

@@ -50,14 +50,15 @@ pub(crate) struct Staging {
 impl Staging {
     /// Whether every claim that has lapsed is ending.
     pub fn lapses_are_endings(self) -> bool {
-        self.overtime.heights == 0 && self.upper < Some(Height(RETIRED))
+        self.overtime.heights == 0
+            && self.upper.is_none_or(|it| it.0 < RETIRED && !it.is_unanswered())
     }
 
     /// The upper bound that says which liens are ending. After a power cut it is the wall clocks' estimate.
     #[inline]
-    fn estimate(self) -> Option<Height> {
+    pub fn estimate(self) -> Option<Height> {
         self.upper
-            .map(|it| if it.0 / RETIRED == 1 { Height(it.0 - RETIRED) } else { it.estimate() })
+            .map(|it| if it.0 / RETIRED == 1 { Height(it.0 - RETIRED) } else { it.for_ends() })
     }
 }
 
@@ -147,7 +148,7 @@ impl Links {
             link.upper_on_arrival = run_on.max(bound.upper);
             link.seen = peer.seen.max(bound.proven);
             link.bound = bound;
-            link.retired_upper = (peer.upper.map(|it| Height(RETIRED).plus(it.estimate().0)))
+            link.retired_upper = (peer.upper.map(|it| Height(RETIRED).plus(it.for_ends().0)))
                 .filter(|_| {
                     bound.is_retired() && context.version.has(Change::RetiredLiensKeepTheirEnds)
                 });
@@ -182,7 +183,8 @@ impl Links {
 
     /// How long a link's relays may need to reach a new leader, going by the lag that its bound shows.
     fn way_back(&self, ledger: LedgerId) -> Span {
-        let Bound { proven, upper, .. } = *self.bound(ledger);
+        let bound @ Bound { proven, upper, .. } = *self.bound(ledger);
+        let upper = if bound.is_retired() { self.estimate(ledger) } else { upper };
         let heights = proven.plus(HEIGHTS_AHEAD).until(upper.unwrap_or_default());
         let lag = heights.saturating_mul(self.protocol.pace.0).min(self.protocol.stale_after.0);
         Span(LAGS_TO_RECONNECT * lag).min(self.full_outage_wait())
@@ -252,6 +254,7 @@ impl Links {
             is_briefly_stale: !bound.fresh
                 && self.awaited.staleness(ledger).is_brief(self.stale_limits()),
             is_unheard: health == Health::Dark || may_yet_answer,
+            is_unanswered: bound.upper.is_some_and(Height::is_unanswered),
             excuses: match grace {
                 Span(0) => Excuse::Nothing,
                 _ if may_yet_answer || may_be_mistimed => Excuse::All,
@@ -370,9 +373,8 @@ impl Links {
             return [Height::NEVER; 3];
         }
         let [backing, expiring, lapsed] = self.leads;
-        let estimate = upper.estimate();
-        let ended = overtime.ended_by(estimate.plus(lapsed));
-        [upper.plus(backing + 1), estimate.plus(expiring + 1), ended.plus(1)]
+        let ended = overtime.ended_by(upper.for_ends().plus(lapsed));
+        [upper.plus(backing + 1), upper.estimate().plus(expiring + 1), ended.plus(1)]
     }
 
     /// The upper bound that seizures go by. After a power cut it is the wall clocks' estimate.

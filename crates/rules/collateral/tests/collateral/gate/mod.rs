@@ -3,6 +3,7 @@
 mod debts;
 mod extremes;
 mod payments;
+mod queues;
 mod random;
 mod reports;
 mod restores;
