@@ -48,11 +48,11 @@ fn a_block_or_a_checkpoint_of_a_later_version_is_refused_by_name() {
     let mut checkpoint = encode(&home.certificates[0].checkpoint);
     assert_eq!(
         (&block[..10], &checkpoint[16..20]),
-        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x06\0"[..], &b"\xff\xff\x02\0"[..])
+        (&b"\xff\xff\xff\xff\xff\xff\xff\xff\x07\0"[..], &b"\xff\xff\x02\0"[..])
     );
-    (block[8], checkpoint[18]) = (7, 3);
+    (block[8], checkpoint[18]) = (8, 3);
     let refusal = decode::<Block>(&block).unwrap_err().to_string();
-    assert!(refusal.ends_with("version 7 of the rules needs a newer Tidewater"));
+    assert!(refusal.ends_with("version 8 of the rules needs a newer Tidewater"));
     let refusal = decode::<Checkpoint>(&checkpoint).unwrap_err().to_string();
     assert!(refusal.ends_with("a checkpoint past version 2 needs a newer Tidewater"));
 }
