@@ -47,6 +47,9 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Outages on which reporters disagree](disputed-outages.md)
 - [Restoring a ledger, and repairing its links](restore-and-repair.md)
 - [A restored ledger stays closed until it is reopened](closed-until-reopened.md)
+- [Each order and payment names its timeline](timelines.md)
+- [Paying only what a restore cannot lose](paying-only-what-is-copied.md)
+- [Recovering a gate on an open ledger](recovering-an-open-gate.md)
 - [One gate for deposits and redemptions](the-gate.md)
 - [A short reserve at the venue](short-reserves.md)
 - [Trying to break the gate and corrections](breaking-the-gate-and-corrections.md)
@@ -77,6 +80,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [A standby at another site](standby.md)
 - [Observers](observers.md): records off the voters
 - [Holding the log](holding-the-log.md): replicas keep no records, and lose none while observers are away
+- [Only synced records count](only-synced-records-count.md)
 - [When a history, a standby or a backup trusts a copy](trusting-a-copy.md)
 - [What replication costs for each block](replication-costs.md)
 
@@ -141,6 +145,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 
 - [Remembering results for safe resends](resends.md)
 - [Commands in the order sent](commands-in-order.md)
+- [One line for each signer](one-line-for-each-signer.md)
 - [Finding the leader](finding-the-leader.md)
 - [What a client takes from a gateway](trusting-a-gateway.md)
 - [Signed answers](signed-answers.md)
