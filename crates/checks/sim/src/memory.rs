@@ -141,6 +141,10 @@ impl<R: Rules> Rules for InFaultyMemory<R> {
         self.rules.is_recovering()
     }
 
+    fn has_unread_payments(&self) -> bool {
+        self.rules.has_unread_payments()
+    }
+
     fn has_work(&self) -> bool {
         self.rules.has_work()
     }
