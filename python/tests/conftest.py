@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.error
 import urllib.request
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -21,6 +22,7 @@ ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("TIDEWATER_PROGRAM", ROOT / "target/debug/tidewater")
 #: Whether clusters also have an added ledger, a gone one and a delisted market.
 AGED = "TIDEWATER_AGED" in os.environ
+PACE_MICROS = 100_000
 STALE = re.compile("link_stale|prices_stale")
 #: How often one test may repeat calls that were refused as stale. With their gaps, that is as long
 #: as one call may take.
@@ -153,6 +155,28 @@ class Cluster:
         reader = self.client()
         market = reader.market(name).id
         eventually(lambda: reader.listings().markets[market].mark == price)
+
+    def wait_for_report(self):
+        """Until the venue has read a new report, which lets the units locked so far pay a debt."""
+
+        def read():
+            url, headers = f"{self.url}/v1/ledgers/0/query", {"Content-Type": "application/json"}
+            request = urllib.request.Request(url, b'{"type": "reporters"}', headers)
+            with suppress(urllib.error.HTTPError), urllib.request.urlopen(request) as answer:
+                return json.load(answer)
+
+        def wait(gap):
+            since = eventually(read)["at"]["stamp"] + gap
+
+            def has_reported():
+                reporters = eventually(read)["value"]
+                return all((it["reported_at"] or 0) >= since for it in reporters)
+
+            eventually(has_reported)
+
+        wait(0)
+        # A report may lie unread for a pace, so a second one shows that this has passed.
+        wait(PACE_MICROS)
 
     def wait_until_healthy(self):
         def get(path):

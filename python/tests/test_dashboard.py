@@ -94,6 +94,7 @@ def test_every_panel_draws_and_a_liquidation_leads_to_its_account(cluster, page)
     sol = loser.market("SOL")
     patiently(winner.order, orders.place(sol, "sell", 10, 100))
     patiently(loser.order, orders.place(sol, "buy", 10))
+    cluster.wait_for_report()
     cluster.marks["SOL"] = "90"
     eventually(lambda: not loser.account().positions)
 
@@ -154,6 +155,7 @@ def test_a_liquidation_and_its_seizures_show_as_in_the_statement(cluster, page):
     show_account(cluster, page, key)
     expect(panel(page, "Positions")).to_contain_text("ETH10$100.00$100.00")
 
+    cluster.wait_for_report()
     cluster.marks["ETH"] = "88"
     eventually(lambda: not loser.account().positions)
     del cluster.marks["ETH"]
@@ -591,6 +593,7 @@ def test_the_insurance_fund_is_named_when_it_takes_a_position_over(tmp_path_fact
         tab = page.context.new_page()
         tab.goto(cluster.url)
         expect(panel(tab, "Venue")).to_contain_text("Insurance fund$50,0")
+        cluster.wait_for_report()
         cluster.marks["BTC"] = "90"
         row = panel(tab, "Liquidations").get_by_role("row").filter(has_text="took over")
         expect(row.first).to_be_visible()

@@ -13,6 +13,7 @@ def test_a_what_if_names_the_account_that_is_nearest_to_a_breach(cluster: Cluste
     eth = long.market("ETH")
     patiently(short.order, orders.place(eth, "sell", 100, 100))
     patiently(long.order, orders.place(eth, "buy", 100, 100))
+    cluster.wait_for_report()
     desk: Client = cluster.client()
 
     def ratio() -> Decimal | None:

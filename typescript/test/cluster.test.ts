@@ -14,7 +14,7 @@ import {
   microseconds,
 } from "../src/index.js";
 import { holders } from "../src/mandates.js";
-import { Cluster, eventually } from "./cluster.js";
+import { Cluster, eventually, onceReported } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
@@ -46,7 +46,7 @@ test("a trader locks, trades, amends, closes and releases", async () => {
   });
 
   await client.order(orders.market(btc, "sell", "0.01", { reduce_only: true }));
-  await client.execute(0, { type: "release", lien });
+  await onceReported(() => client.execute(0, { type: "release", lien }));
   await eventually(async () => !(await client.collateral()).liens.length);
 });
 

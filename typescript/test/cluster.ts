@@ -9,7 +9,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
-import { Client, type Options, SecretKey } from "../src/index.js";
+import { Client, type Options, Refused, SecretKey } from "../src/index.js";
 import { sleep } from "../src/time.js";
 
 export const PROGRAM = resolve(
@@ -22,6 +22,18 @@ export async function eventually<T>(probe: () => T | Promise<T>): Promise<NonNul
     if (found) return found;
   }
   assert.fail(`it never happened: ${probe.toString()}`);
+}
+
+/** Repeats a call that pays a debt, since units that were just locked pay none until the next report. */
+export function onceReported<T>(call: () => Promise<T>): Promise<NonNullable<T>> {
+  return eventually(async () => {
+    try {
+      return await call();
+    } catch (error) {
+      if (error instanceof Refused && error.code === "prices_stale") return undefined;
+      throw error;
+    }
+  });
 }
 
 async function firstResult(child: ChildProcess): Promise<Record<string, string>> {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { orders, subAccountKey } from "../src/index.js";
-import { Cluster, eventually } from "./cluster.js";
+import { Cluster, eventually, onceReported } from "./cluster.js";
 
 const cluster = await Cluster.start();
 after(() => cluster.stop());
@@ -31,6 +31,6 @@ test("a parent moves collateral to an isolated sub-account, and trades for it", 
   assert.deepEqual((await parent.account()).positions, []);
   await assert.rejects(sub.transferCash(key.publicKey, "5"), { code: "cash_short" });
   await eventually(async () => (await sub.account()).claims.length === 2);
-  const done = await sub.execute(0, { type: "release", lien: own.id });
+  const done = await onceReported(() => sub.execute(0, { type: "release", lien: own.id }));
   assert.equal(done.type, "dropped");
 });

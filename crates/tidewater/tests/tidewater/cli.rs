@@ -114,6 +114,7 @@ async fn a_lock_says_what_was_returned_and_a_release_what_was_seized() {
     );
 
     persist(|| maker.place(limit(Side::Sell, 20, 100))).await.unwrap();
+    rig.report_is_read().await;
     shell.text("order buy BTC 20").await;
     shell.fails("release 1-2 100 --seize-max 0.89", 1, "seizure_too_large").await;
     for line in ["release 1-2 100 --preview", "release 1-2 100 --seize-max 0.9"] {

@@ -129,12 +129,31 @@ impl Rig {
         trader
     }
 
-    /// A new trader whose `salt` is all locked for a day, and known to the venue.
+    /// A new trader whose `salt` is all locked for a day, known to the venue, and able to pay a debt.
     pub async fn margined(&self, name: &str, salt: u64) -> (Trader, LienId) {
         let trader = self.funded(name, salt).await;
         let lien = trader.lock(SALT, Amount::whole(salt), DAY).await.unwrap();
         becomes(Amount::whole(salt), || claimed(&trader)).await;
+        self.report_is_read().await;
         (trader, lien.id)
+    }
+
+    /// Waits until the venue has read a report that was made after this call. Only then do the units that
+    /// it has just claimed pay a debt. It does not wait while the prices are stopped or the reporters silent.
+    pub async fn report_is_read(&self) {
+        if self.mark.borrow().is_none() {
+            return;
+        }
+        let read = async || self.client.venue().reporters().await.unwrap();
+        // A report may lie unread for a pace, so a second one shows that this has passed.
+        for gap in [Span(0), self.site().deployment().protocol.pace] {
+            let since = Some(read().await.at.stamp.after(gap));
+            let has_reported = async || {
+                let all = read().await.value;
+                2 * all.iter().filter(|it| it.silent || it.reported_at >= since).count() > all.len()
+            };
+            becomes(true, has_reported).await;
+        }
     }
 
     /// Has the reporters give `price` for every market.

@@ -15,6 +15,7 @@ async fn long_fifty(rig: &Rig, life: Span) -> (client::Trader, client::Trader, L
     let trader = rig.funded("long", 1_000).await;
     let lien = trader.lock(SALT, Amount::whole(1_000), life).await.unwrap().id;
     becomes(Amount::whole(1_000), || claimed(&trader)).await;
+    rig.report_is_read().await;
     trade(&trader, &maker, limit(Side::Buy, 50, 100)).await;
     (trader, maker, lien)
 }

@@ -40,6 +40,7 @@ pub async fn debtor(rig: &Rig, name: &str, life: Span) -> (client::Trader, LienI
     let trader = rig.funded(name, 1_000).await;
     let lien = trader.lock(SALT, Amount::whole(1_000), life).await.unwrap().id;
     becomes(Amount::whole(1_000), || claimed(&trader)).await;
+    rig.report_is_read().await;
     trade(&trader, &maker, limit(Side::Buy, 50, 100)).await;
     trade(&trader, &maker, limit(Side::Sell, 50, 96)).await;
     (trader, lien)

@@ -24,6 +24,7 @@ async fn on_ferrow(rig: &Rig, name: &str, ferro: u64) -> Trader {
     issuer.mint(FERRO, trader.key(), amount).await.unwrap();
     trader.lock(FERRO, amount, DAY).await.unwrap();
     becomes(amount, || claimed(&trader)).await;
+    rig.report_is_read().await;
     trader
 }
 
@@ -224,6 +225,7 @@ async fn a_seizure_that_comes_too_late_pays_nothing_in_a_what_if() {
     let ((short, _), long) = (rig.margined("short", 9_000).await, rig.funded("long", 150).await);
     let lien = long.lock(SALT, Amount::whole(150), Span::seconds(65 * 60)).await.unwrap();
     becomes(lien.locked, || claimed(&long)).await;
+    rig.report_is_read().await;
     trade(&long, &short, limit(Side::Buy, 10, 100)).await;
     // A unit of SALT pays a dollar, unless it is late.
     let late = async |scenario: &str| {
@@ -380,6 +382,7 @@ async fn a_what_if_seizes_from_a_ledger_that_has_only_just_gone_dark_as_the_venu
         (on_ferrow(&rig, "long", 60).await, rig.margined("short", 9_000).await);
     rig.funded("long", 100).await.lock(SALT, Amount::whole(100), Span::hours(48)).await.unwrap();
     becomes(Amount::whole(160), || claimed(&long)).await;
+    rig.report_is_read().await;
     trade(&long, &short, limit(Side::Buy, 10, 100)).await;
     let ask = async || rig.shell.json("what-if --markets -11% --dark ferrow=10m").await;
     calm(ask, ("/seized/1/amount", json!("60"))).await;

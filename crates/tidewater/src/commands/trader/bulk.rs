@@ -110,7 +110,7 @@ impl Selection {
         let (mut sums, mut failures) = (BTreeMap::<AssetId, Amount>::new(), Failures::default());
         let (mut released, mut seizures) = (vec![], vec![]);
         for ((lien, result), it) in
-            trader.release_each(&ids, seize_max).await.into_iter().zip(claimed)
+            super::next_report::release_each(trader, &ids, seize_max).await.into_iter().zip(claimed)
         {
             match result {
                 Ok(done) => {

@@ -5,7 +5,7 @@ use serde_json::json;
 use wire::{Account, Action, LienId, Seizure, Usd};
 
 use super::preview::preview;
-use super::{Labels, Signer, show};
+use super::{Labels, Signer, next_report, show};
 use crate::failure::Outcome;
 use crate::output::Output;
 
@@ -29,11 +29,12 @@ pub struct PayDebt {
 impl PayDebt {
     pub async fn run(self, output: Output) -> Outcome {
         let (trader, lien, value) = (self.signer.trader()?, self.lien, self.dollars);
+        let action = Action::PayDebt { lien, value };
         if self.preview {
-            return preview(&trader, Action::PayDebt { lien, value }, output).await;
+            return preview(&trader, action, output).await;
         }
-        let (paid, labels) =
-            tokio::join!(trader.pay_debt(lien, value), Labels::read(trader.client()));
+        let pay = next_report::retry(&trader, action, || trader.pay_debt(lien, value));
+        let (paid, labels) = tokio::join!(pay, Labels::read(trader.client()));
         let (seizure @ Seizure { amount, asset, value, .. }, owed) = paid?;
         let asset = labels.asset_name(asset);
         output.show(

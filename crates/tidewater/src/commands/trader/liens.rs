@@ -127,8 +127,8 @@ impl Release {
         let Some(lien) = self.liens.lien else {
             return self.liens.release(&trader, seize_max, output).await;
         };
+        let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
         if self.preview {
-            let action = Action::ReleaseWithLimits { lien, amount, seize_max, within };
             return preview(&trader, action, output).await;
         }
         if self.at_home {
@@ -144,18 +144,20 @@ impl Release {
             };
             return output.show(&json!({ "lien": lien, "asked": amount }), text);
         }
-        let Released { amount, seizures } = match trader
-            .release_with_limit(lien, amount, seize_max)
-            .await
-        {
-            Ok(released) => released,
-            Err(error @ client::Error::Refused(_)) => return Err(error.into()),
-            Err(error) => {
-                let (failure, note) =
-                    (Failure::from(error), expiry_note(find(&trader, lien).await.1));
-                return Err(Failure { message: format!("{}.{note}", failure.message), ..failure });
-            }
-        };
+        let release = || trader.release_with_limit(lien, amount, seize_max);
+        let Released { amount, seizures } =
+            match super::next_report::retry(&trader, action, release).await {
+                Ok(released) => released,
+                Err(error @ client::Error::Refused(_)) => return Err(error.into()),
+                Err(error) => {
+                    let (failure, note) =
+                        (Failure::from(error), expiry_note(find(&trader, lien).await.1));
+                    return Err(Failure {
+                        message: format!("{}.{note}", failure.message),
+                        ..failure
+                    });
+                }
+            };
         let settled = timeout(READ_WAIT, settled(&trader, lien));
         let (settled, labels) = tokio::join!(settled, Labels::read(trader.client()));
         let arrived = settled.is_ok();

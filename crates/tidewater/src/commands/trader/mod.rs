@@ -15,6 +15,7 @@ pub mod liens;
 pub mod markets;
 mod member;
 pub mod names;
+mod next_report;
 pub mod order_options;
 pub mod orders;
 pub mod past;

@@ -3,16 +3,27 @@
 use client::Trader;
 use wire::*;
 
-use super::Labels;
 use super::show::{MARGIN, margin_cells, positions, seizures};
+use super::{Labels, next_report};
 use crate::failure::Outcome;
 use crate::output::{Output, table};
 
 /// Prints what an action would do. If it would be refused, so is the command, in the same words.
 pub async fn preview(trader: &Trader, action: Action, output: Output) -> Outcome {
     // Only JSON shows the orders and claims.
-    let read = async {
+    let read_once = || async {
+        let action = action.clone();
         if output.json { trader.preview(action).await } else { trader.preview_part(action).await }
+    };
+    let read = async {
+        let first = read_once().await?;
+        let may_pay = matches!(action, Action::PayDebt { .. } | Action::ReleaseWithLimits { .. });
+        let lacks_report = may_pay && first.refusal == Some(Refusal::PricesStale);
+        if lacks_report && next_report::comes(trader, &action).await {
+            read_once().await
+        } else {
+            Ok(first)
+        }
     };
     let (preview, labels) = tokio::join!(read, Labels::read(trader.client()));
     let preview = &preview?;

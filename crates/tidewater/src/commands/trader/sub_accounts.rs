@@ -18,7 +18,7 @@ use super::account::require_answers;
 use super::bulk::{self, require_proven, survey_to_release};
 use super::member::{Member, name_of};
 use super::preview::preview;
-use super::{KeyFile, Labels, READ_WAIT};
+use super::{KeyFile, Labels, READ_WAIT, next_report};
 use crate::failure::{Failure, Outcome};
 use crate::output::{Output, or_dash, print_aside, table};
 use crate::target::Target;
@@ -378,7 +378,7 @@ impl Sweep {
         let liens = Vec::from_iter(claimed.filter_map(|it| it.lien));
         let ids = Vec::from_iter(liens.iter().map(|it| it.id));
         let mut failures = Vec::from_iter(require_proven(&before.liens).err());
-        let results = sub.release_each(&ids, None).await;
+        let results = next_report::release_each(&sub, &ids, None).await;
         let has_released = results.iter().any(|(_, it)| it.is_ok());
         for (lien, (id, result)) in liens.into_iter().zip(results) {
             match result {

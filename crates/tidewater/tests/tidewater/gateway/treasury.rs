@@ -31,6 +31,7 @@ async fn a_chosen_payment_and_a_breach_are_explained_and_stated() {
     let (rig, _web) = open().await;
     let (shell, alice, maker) = traders(&rig).await;
     let (first, chosen) = (lock(&alice, 100, 2).await, lock(&alice, 50, 48).await);
+    rig.report_is_read().await;
     shell.fails("explain", 1, "nothing_to_explain").await;
     shell.fails(&format!("pay-debt {chosen}"), 1, "nothing_owed").await;
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
@@ -138,6 +139,7 @@ async fn many_liens_are_added_up_extended_released_and_stated() {
         "Extended 24 liens to 2days. Left 1 lien with at least that long to live."
     );
 
+    rig.report_is_read().await;
     // The position needs 100 of credit, which is 102.040817 SALT, and its fee of 0.45 is seized.
     trade(&alice, &maker, limit(Side::Buy, 10, 100)).await;
     shell.fails("release --all --seize-max 0.44", 1, "seizure_too_large").await;
@@ -223,6 +225,7 @@ async fn release_all_pays_a_debt_of_more_liens_than_one_release_seizes_within_it
     for _ in 0..200 {
         lock(&alice, 1, 2).await;
     }
+    rig.report_is_read().await;
     trade(&alice, &maker, limit(Side::Buy, 10, 104)).await;
     trade(&alice, &maker, limit(Side::Sell, 10, 96)).await;
     shell.text("release --all --seize-max 80.9").await;

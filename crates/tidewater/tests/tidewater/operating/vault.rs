@@ -173,6 +173,7 @@ async fn follow_the_manual(url: &str, bytecode: Bytes, modules: &Path) {
         [claimed(&loser).await, claimed(&winner).await]
     })
     .await;
+    rig.report_is_read().await;
     trade(&loser, &winner, limit(Side::Buy, 20, 100)).await;
     trade(&loser, &winner, limit(Side::Sell, 20, 97)).await;
     let lien = loser.account().await.unwrap().claims[0].lien;
