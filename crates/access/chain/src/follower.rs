@@ -112,6 +112,13 @@ impl Follower {
         self.heads.insert(latest.hash(), latest.clone());
         let mut next = latest.hash();
         for block in (number + 1..=latest.number).rev() {
+            // One low answer would otherwise have this read the whole chain.
+            let is_far = latest.number - block == LANDMARK;
+            if is_far && self.node.finalized()?.number >= block {
+                return Err(Error::Lacks(format!(
+                    "it named an old block, {number}, as the last final one"
+                )));
+            }
             let (head, logs) = self.block(next)?;
             tail.insert(block, logs.clone());
             next = head.parent_hash;

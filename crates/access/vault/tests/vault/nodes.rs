@@ -1,8 +1,8 @@
 //! Nodes with the limits and faults of real ones. Anvil has none, so these run only on the simulated chain.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use chain::abi::TestToken::{admitCall, pauseCall, setHabitsCall};
 use chain::{Habits, Node, Transport};
@@ -84,6 +84,35 @@ impl Transport for Rationed {
             self.0.ask(request["method"].as_str().unwrap(), request["params"].clone())?;
         Ok(json!({ "result": result }))
     }
+}
+
+/// Names block 0 as the last final one once, and counts its calls.
+struct LowOnce(Node, AtomicBool, Arc<AtomicU32>);
+
+impl Transport for LowOnce {
+    fn exchange(&self, request: &Value) -> chain::Result<Value> {
+        self.2.fetch_add(1, Relaxed);
+        let mut params = request["params"].clone();
+        if params[0] == "finalized" && !self.1.swap(true, Relaxed) {
+            params[0] = json!("0x0");
+        }
+        let result: Value = self.0.ask(request["method"].as_str().unwrap(), params)?;
+        Ok(json!({ "result": result }))
+    }
+}
+
+#[test]
+fn one_low_final_block_does_not_make_a_guardian_read_the_whole_chain() {
+    let (mut world, calls) = (World::funded(Chain::simulated()), Arc::new(AtomicU32::new(0)));
+    world.chain.mine(5_000);
+    let node = LowOnce(world.chain.node.clone(), false.into(), calls.clone());
+    world.nodes[GUARDIAN] = Node::new(Arc::new(node));
+    world.start_guardian("guardian");
+    request_theft(&world);
+    world.guardian.as_mut().unwrap().round(None);
+    assert!(calls.load(Relaxed) < 1_000, "{calls:?} calls in one round");
+    world.guard();
+    assert_eq!(reserve(&world).requests().count(), 0);
 }
 
 #[test]
