@@ -6,6 +6,8 @@ A lead is a suspicion from reading, or from one run. It is not yet a [bug](bugs)
 
 Money:
 
+- A vault's stolen float may hold its successor back for 7,200 blocks, by naming as its owner whatever address an endorsement recovers to. Until the new float starts, it may also forge failures or an unknown payment.
+- A follower of the chain takes any refusal but `Busy` and `Unreachable` for a replaced block, and forgets all that it has checked.
 - In `long-sleep` the books stay thin after the wake-up.
 - In one run of `cascade`, 473 of 20,000 accounts that the drill meant to breach did not. The audit was clean, and fifteen later runs did not repeat it. Loading silently gives up on unfilled orders, which [may be why](recovering-from-overload.md#accounts-that-did-not-breach).
 - A sweep asks each holder only once, so one may keep some cents of gain while another pays.
@@ -59,6 +61,7 @@ Clients and tools:
 
 ## Checks that are looser than the rule
 
+- The money search excuses a grace for a tenth of the seizure window, where the rule allows 30 s. Some tests of short reserves assert only version 7's rule, although version 6 still runs.
 - The audit lets one reporter's word vouch for new units, where the venue needs a majority. It also allows a last seizure from a retired ledger's lien at any time, since no record gives that bound.
 - A repair's statement that differs in any row lets the audit accept the early settling of every held unit on that ledger.
 - The governor's test of a long search covers only a pause, and not paced background work.
