@@ -87,7 +87,11 @@ impl Venue {
         // One that the audit has seen may be waiting for any link or price that is missing.
         let is_stale = |ledger| !self.world.scene.bound(ledger).fresh;
         let lacks_any = self.doubts.any_is_old() || self.world.scene.ledgers().any(is_stale);
-        let may_wait = may_wait || lacks_any && self.is_v3();
+        // Or for the report that lets new units pay an owner's debt, which holds up those behind it.
+        let awaits_report = self.version.has(Change::NewUnitsAwaitAReport)
+            && (self.requests.waiting.iter())
+                .any(|it| self.may_have_unreported_units(self.book(it.owner)));
+        let may_wait = may_wait || lacks_any && self.is_v3() || awaits_report;
         let Requests { waiting, answered, .. } = &mut self.requests;
         answers
             .into_iter()
