@@ -380,3 +380,11 @@ class PriceHeldBack(Event):
 
     of: schema.Priced
     reported: Decimal | None = None
+
+
+class WriteDownPassed(Event):
+    """Venue: `to` took a position from the bankrupt `from`, and so `value` of what a write-down
+    took from that is now owed to it. If `to` is the fund, it is owed to nobody. No cash moves."""
+
+    to: str
+    value: Decimal

@@ -514,10 +514,13 @@ fn a_gates_signer_is_silent_once_another_was_heard_long_after_it() {
             .iter_mut()
             .flatten()
             .for_each(|it| it.executed.stamp = Stamp(gap));
+        for server in &mut facts.ledgers[1].servers.servers {
+            server.status.as_mut().unwrap().executed.stamp = Stamp(gap);
+        }
         let silent = facts.diagnose().into_iter().find(|it| it.code == "signer_silent");
         assert_eq!(silent.map(|it| it.code), expected);
         facts.ledgers[1].gate.as_mut().unwrap().progress.phase = GatePhase::Reading;
-        let codes = facts.diagnose().into_iter().map(|it| it.code);
-        assert!(codes.eq(["gate_recovering"].into_iter().chain(expected)));
+        let codes = Vec::from_iter(facts.diagnose().into_iter().map(|it| it.code));
+        assert_eq!(codes, Vec::from_iter(["gate_recovering"].into_iter().chain(expected)));
     }
 }

@@ -58,13 +58,21 @@ impl Gated {
         loop {
             self.gate().slots.iter().for_each(|it| self.outside.approve(it));
             while self.outside.use_slot(0, pays) {}
-            let Some(report) = self.outside.report(&self.gate(), 3) else { return };
-            for signer in [0, 2].map(|seat| key("signer", FIRST, seat)) {
-                self.world
-                    .run(FIRST, &signer, Action::Attest { report: report.clone().into() })
-                    .unwrap();
+            if !self.report_log() {
+                return;
             }
         }
+    }
+
+    /// Returns whether there was anything to report.
+    fn report_log(&mut self) -> bool {
+        let Some(report) = self.outside.report(&self.gate(), 3) else { return false };
+        for signer in [0, 2].map(|seat| key("signer", FIRST, seat)) {
+            self.world
+                .run(FIRST, &signer, Action::Attest { report: report.clone().into() })
+                .unwrap();
+        }
+        true
     }
 
     fn deposit(&mut self, to: impl ToString, whole: u64) {
@@ -490,13 +498,16 @@ fn a_gate_that_recovers_on_an_open_ledger_is_followed() {
     let mut gated = Gated::new();
     gated.deposit_and_lock("ann", 100);
     let backup = gated.world.back_up(FIRST);
-    gated.pay_in_lost_blocks(trader("ann").public(), 60);
     gated.world.restore(&backup);
     gated.confirm();
+    while gated.report_log() {}
+    assert!(matches!(gated.gate().progress.phase, GatePhase::Spending { .. }));
     gated.world.outlast_old_commands();
     let reopening = gated.world.collateral[0].plan_reopening(&[VENUE, FIRST]);
     gated.world.operate(FIRST, reopening).unwrap();
     gated.world.repair(FIRST, NO_LIMIT);
+    // It was signed before the restore, and runs only now.
+    gated.pay_in_lost_blocks(trader("ann").public(), 60);
     gated.run_bridge(true);
     gated.world.pass(3);
     assert_eq!((gated.gate().progress.phase, gated.short()), (GatePhase::Open, Amount::whole(60)));
