@@ -133,6 +133,8 @@ fn a_name_holds_for_the_terms_of_its_own_timeline_even_where_its_bits_wrap() {
             RequestId([1; 16]).naming(timeline, &action).misses_timeline(restore, &terms)
         };
         assert!([first, first + 3, first + 4].iter().all(|it| !misses(*it)));
-        assert!([1, first - 1, first + 5, first + 2_000_000].into_iter().all(misses));
+        assert!([3, first - 1, first + 5, first + 2_000_000].into_iter().all(misses));
+        // A name has only the low bits, which term 1 shares with `first + 3`.
+        assert!(!misses(1));
     }
 }

@@ -331,7 +331,7 @@ fn every_class_keeps_its_share_in_a_crash_with_stops_a_backlog_settlement_and_fl
         assert!(watched.count(|it| matches!(it, Event::Settlement { .. })) > 0);
         // A backlog comes in runs of 10 ms, which are not split, so a window may hold one too few.
         watched.require_shares(200..800, [20, 19, 25, 12]);
-        watched.require_blocks(200..1_000, 6 + 10);
+        watched.require_blocks_with_a_proof(200..1_000);
         watched.require_waits(100);
     });
 }

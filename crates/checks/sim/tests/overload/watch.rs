@@ -86,8 +86,19 @@ impl Watched {
     /// Requires that no block in the `window` of milliseconds took more than `most` of them.
     #[track_caller]
     pub fn require_blocks(&self, window: Range<u64>, most: u64) {
+        self.require_blocks_within(window, millis(most));
+    }
+
+    /// The same for 6 ms and a last proof, which is taken whole.
+    #[track_caller]
+    pub fn require_blocks_with_a_proof(&self, window: Range<u64>) {
+        self.require_blocks_within(window, millis(6) + STEP * RUN_MESSAGES_MIN as u32);
+    }
+
+    #[track_caller]
+    fn require_blocks_within(&self, window: Range<u64>, most: Duration) {
         let longest = STEP * self.within(window).map(|it| it.iter().sum()).max().unwrap();
-        assert!(longest <= millis(most), "a block took {longest:?}");
+        assert!(longest <= most, "a block took {longest:?}");
     }
 
     #[track_caller]
