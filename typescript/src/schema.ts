@@ -2237,7 +2237,7 @@ export interface components {
             /** @enum {string} */
             type: "price_held_back";
         } | {
-            from: components["schemas"]["Key"];
+            bankrupt: components["schemas"]["Key"];
             to: components["schemas"]["Key"];
             /** @enum {string} */
             type: "write_down_passed";

@@ -383,8 +383,9 @@ class PriceHeldBack(Event):
 
 
 class WriteDownPassed(Event):
-    """Venue: `to` took a position from the bankrupt `from`, and so `value` of what a write-down
-    took from that is now owed to it. If `to` is the fund, it is owed to nobody. No cash moves."""
+    """Venue: `to` took a position from `bankrupt`, and so `value` of what a write-down took from
+    that is now owed to it. If `to` is the fund, it is owed to nobody. No cash moves."""
 
+    bankrupt: str
     to: str
     value: Decimal

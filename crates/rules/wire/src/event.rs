@@ -129,9 +129,9 @@ pub enum Event {
     /// Venue: while a price stays `old` or `halted`, its reporters' median is now held back at `reported`,
     /// or no longer is. It counts as a `suspect` doubt's price does, until the next of either or the doubt's end.
     PriceHeldBack { of: Priced, reported: Option<Price> },
-    /// Venue: `to` took a position from the bankrupt `from`, and so `value` of what a write-down took from
+    /// Venue: `to` took a position from `bankrupt`, and so `value` of what a write-down took from
     /// that is now owed to it. If `to` is the fund, it is owed to nobody. No cash moves.
-    WriteDownPassed { from: Key, to: Key, value: Usd },
+    WriteDownPassed { bankrupt: Key, to: Key, value: Usd },
 }
 
 /// Why the venue did not keep all of a lock.

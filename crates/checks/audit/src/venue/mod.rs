@@ -512,7 +512,9 @@ impl Venue {
                 self.check_bankruptcy(account, anchors, out)
             }
             Event::WriteDown { loss, gains } => self.start_write_down(loss, gains, out),
-            Event::WriteDownPassed { from, to, value } => self.pass_on(from, to, value, out),
+            Event::WriteDownPassed { bankrupt: from, to, value } => {
+                self.pass_on(from, to, value, out)
+            }
             Event::Repayment { value, owed } => self.start_repayment(value, owed, out),
             Event::Correction { ref markets, value } => self.start_correction(markets, value, out),
             Event::LockReturned { account, ref claim, amount, .. } => {

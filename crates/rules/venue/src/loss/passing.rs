@@ -54,7 +54,7 @@ impl Custody<'_> {
             if value > Usd::ZERO {
                 write_downs.pass(closed, holder, value);
                 let (from, to) = (accounts[closed].key, accounts[holder].key);
-                context.emit(Event::WriteDownPassed { from, to, value });
+                context.emit(Event::WriteDownPassed { bankrupt: from, to, value });
             }
         }
         if is_last {

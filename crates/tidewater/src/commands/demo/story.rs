@@ -66,6 +66,14 @@ async fn a_loser_is_liquidated(stage: &Stage, carol: &Trader) -> Outcome {
     stage.step("Bob locks 5000 SALT and buys 10 ETH at 4000, for 18 in fees. ETH falls 12%.")?;
     let (bob, lien) = join(stage, "Bob", 5_000, Usd::whole(4_900)).await?;
     trade(&bob, carol, limit(ETH, Side::Buy, 10, 4_000)).await?;
+    // His units pay no debt until SALT is next reported, so an earlier liquidation would seize none.
+    persist(async || {
+        match bob.preview_part(Action::PayDebt { lien, value: None }).await?.refusal {
+            Some(why @ Refusal::PricesStale) => Err(client::Error::Refused(why)),
+            _ => Ok(()),
+        }
+    })
+    .await?;
     stage.move_price("ETH", Price::whole(3_520)).await?;
     stage
         .expect("his open positions", 0, async || Ok(bob.account().await?.positions.len()))
