@@ -39,7 +39,9 @@ pub fn troubles(
             .then(|| format!("only {} of {what}{aside}", text::percent(Some(reached))))
     };
     let due_in_outage = if had_stale_link { outage * tally.get(OrdersDue) as f64 } else { 0.0 };
-    let expired = tally.refusals().get(Refusal::DeadlinePassed.code()).copied().unwrap_or(0);
+    // An order that expires while its client waits to read the timeline is never sent.
+    let codes = [Refusal::DeadlinePassed.code(), "unreachable"];
+    let expired: u64 = codes.iter().filter_map(|it| tally.refusals().get(*it)).sum();
     let accepted = [
         sum(&[OrdersAccepted, LienOpsAccepted]),
         sum(&[OrdersDue, LienOpsDue]).saturating_sub(expired.min(due_in_outage as u64)),
@@ -109,7 +111,8 @@ mod tests {
         let mut tally = Tally::default();
         tally.count(OrdersDue, 1_000);
         [OrdersServed, OrdersAccepted].into_iter().for_each(|it| tally.count(it, 600));
-        tally.refused("deadline_passed", 400);
+        tally.refused("deadline_passed", 100);
+        tally.refused("unreachable", 300);
         let runs = [(true, 0.4), (true, 0.1), (true, 0.0), (false, 0.4)];
         let found = runs.map(|(stale, outage)| troubles(&tally, stale, outage, None).len());
         assert_eq!(found, [0, 1, 1, 1]);
