@@ -127,3 +127,47 @@ With `--background` built in, `b09065c9` alternated with release 0.4.0 on a quie
 The disk's stalls are gone: in 0.4.0 the slowest locks waited 39 to 126 ms for their home commit. The drill counts 243 MB/s, and about 110 of the fall from 500 is [a better count](writing-less.md).
 Over half of the slowest locks' time is now between their venue block and the feed.
 [A finer trace](hashing-ahead.md) found that they meet the cuts at the start of each second.
+
+## What version 7's first fixes cost
+
+`68b6da94` alternated with 0.5.0 on a virtual EPYC whose host was busy. Every audit was clean.
+
+| | 0.5.0 | `68b6da94` |
+| --- | --- | --- |
+| Cores stolen by the host | 1.1; 4.0; 6.1 | 0.2; 2.4; 5.4 |
+| Lock p99, ms | 68; 168; 137 | **877; 235; 196** |
+| Its median, ms | 21; 34; 50 | 19; 22; 52 |
+| Orders served, % | 100; 87.2; 90.0 | 94.5; 93.1; 79.9 |
+| Slowest seizure, s | 1.2; 1.4; 1.4 | 1.8; 1.5; 2.2 |
+| Seizures, thousands | 233; 278; 256 | **324; 334; 379** |
+| The product's cores | 18.6; 17.1; 16.9 | 17.7; 17.9; 17.1 |
+
+Each new run had a worse tail, and a third more seizures for the same 61,300 accounts. The run of 877 ms had a stall of every ledger.
+
+## Before the work on 0.6.0's speed
+
+One run of `792c70cb`, on 32 threads of a 2.1 GHz Xeon with IFMA whose host stole nothing. A lock took **7.9 ms, and 27.5 at p99,** against the limit of 3.2. An order took 8.5 and 34, and all were served.
+The product used 17.0 cores and the drill 3.3. It wrote 264 MB/s, and its largest process had 1,711 MB.
+
+| A lock's stage | Mean of all locks, ms | Mean of the slowest 1%, ms |
+| --- | --- | --- |
+| The trader signs it | 0.2 | 1.5 |
+| Its home block is cut | 2.2 | 4.7 |
+| That block commits | 1.9 | 7.2 |
+| Its proof's block is cut | 1.1 | 4.6 |
+| The feed shows the claim | 3.8 | **21.5** |
+
+So this host is fast enough, and the same code sheds on the slower ones above. `perf record -a` sampled the 14 s from the crash's 28th second, when 23.2 of the 32 processors were busy.
+
+| Work, in cores | The venue's leader | Its four followers | 15 collateral replicas | 8 observers | Others | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| Checking, hashing and decoding commands | 1.40 | 2.30 | about 0.9 | 0.85 | | **5.5** |
+| Replication, signing and the log | 0.42 | 1.14 | about 3.0 | 0.2 | Relays 0.24 | **5.0** |
+| Execution | 0.52 | 2.12 | 0.19 | 1.15 | | **4.0** |
+| Events: feeds, hashes and records | 0.20 | 0.63 | | 0.62 | Feed servers 0.66 | **2.1** |
+| Cuts | 0.23 | 0.94 | 0.55 | 0.17 | | **1.9** |
+| The leader's connections and queues | 0.62 | | | | | **0.6** |
+| The load and its audit | | | | | 3.77 | 3.8 |
+
+A collateral replica executes short blocks on its main thread, so some of its execution is in the second row. The kernel had 2.4 cores of all this.
+The machines compute rather than wait for the disk, so each of the first six rows got its own work.
