@@ -49,6 +49,8 @@ changes! {
         NewUnitsAwaitAReport,
         /// A lapsed claim stays in its overtime while positions would otherwise rest on a dark link.
         DarkClaimsFreeNoLien,
+        /// A lien that is about to expire, or has, pays last if its account can do without it.
+        SpareLiensPayLast,
         /// No debt waits in a run of breaches if paying it could cure the breach.
         DebtsThatCureArePaid,
         /// A reopened market waits for one that was halted with it and returns suspect.

@@ -281,6 +281,15 @@ impl Venue {
         };
         // Version 2 leaves until last the prices in doubt and the liens that may be gone, and
         // version 3 the dark links as well. Version 5 does so with sealed claims, in an order of their own.
+        let may_be_spared = |it: &Held| {
+            let upper = self.world.scene.bound(it.lien.ledger).upper.unwrap_or_default();
+            let book = self.book(account);
+            it.lien != lien
+                && upper.estimate().until(it.expiry) <= self.world.protocol.window() / 2
+                && !now.is_near_end(it.lien, it.expiry)
+                && self.version.has(Change::SpareLiensPayLast)
+                && !now.is_in_breach(book, -book.rounding())
+        };
         let turn = |it: &Held, lean| {
             let is_retired = self.world.scene.bound(it.lien.ledger).is_retired();
             let (left, in_doubt) = (
@@ -292,6 +301,7 @@ impl Venue {
                 self.is_sealed(it, Lean::Surely),
                 self.is_v3() && self.is_dark(it.lien.ledger, lean),
                 left == 0 && !self.is_v1() && !pays_first(it),
+                may_be_spared(it),
                 self.waits_for_preferred(account, it),
                 left,
             )

@@ -5,10 +5,10 @@
 //! Every seizure, whatever its reason, is planned by [`AccountRef::add_to_plan`]. That alone decides
 //! which of a claim's units may pay, and what they raise.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use ledger::Context;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use wire::{
     Amount, AssetId, CashReason, ClaimChange, Event, Height, LedgerId, Message, Priced, Rate,
     Refusal, Seizure, SeizureId, SeizureReason, Usd,
@@ -76,11 +76,29 @@ struct Priority {
     is_sealed: bool,
     link_is_dark: bool,
     may_have_ended: bool,
+    /// Whether its account can do without it, and a seizure might land only in its overtime.
+    is_spared: bool,
     /// Whether it is far enough from expiry to wait behind the asset that its owner wants seized first.
     waits: bool,
     /// Heights of different ledgers compare only as the time that is left. It is negated for a sealed
     /// claim, since of those the last to expire is the likeliest to be reached.
     life: i128,
+}
+
+/// The parts of `span` before, within and after `spared`, each with whether it is the one within.
+fn divide(
+    span: RangeInclusive<Height>,
+    spared: &Range<Height>,
+) -> SmallVec<[(RangeInclusive<Height>, bool); 3]> {
+    if spared.is_empty() {
+        return smallvec![(span, false)];
+    }
+    let (start, end) = span.into_inner();
+    let below = |it: Height| it.0.checked_sub(1).map(|last| end.min(Height(last)));
+    let before = below(spared.start).map(|last| (start..=last, false));
+    let within = below(spared.end).map(|last| (start.max(spared.start)..=last, true));
+    let after = Some((start.max(spared.end)..=end, false));
+    [before, within, after].into_iter().flatten().filter(|it| !it.0.is_empty()).collect()
 }
 
 impl Shared {
@@ -105,14 +123,19 @@ impl AccountRef<'_> {
         // The first claim that is left in each span, and the span's last expiry in that order.
         let mut heads = SmallVec::<[_; 4]>::new();
         for holding in self.account.holdings.iter().filter(|holding| self.may_pay(holding)) {
+            let spared = self.spared_expiries(holding);
             for span in self.seizable(holding).into_iter().flatten() {
-                heads.extend(self.first_to_pay(holding, span));
+                for (span, is_spared) in divide(span, &spared) {
+                    heads
+                        .extend(self.first_to_pay(holding, span).map(|it| (it.0, it.1, is_spared)));
+                }
             }
         }
         while !plan.is_complete() && (!budget.is_spent() || plan.seizures.is_empty()) {
-            let first = (0..heads.len()).min_by_key(|it| self.priority(heads[*it].0.0));
+            let first =
+                (0..heads.len()).min_by_key(|it| self.priority(heads[*it].0.0, heads[*it].2));
             let Some(first) = first else { break };
-            let ((place, claimed), end) = heads[first];
+            let ((place, claimed), end, _) = heads[first];
             if self.add_to_plan(&mut plan, place, claimed) == Amount::ZERO {
                 heads.remove(first);
                 continue;
@@ -166,7 +189,7 @@ impl AccountRef<'_> {
         Some([sure.max(unexpired)..=end, unexpired..=end.min(Height(sure.0 - 1))])
     }
 
-    fn priority(&self, place: Place) -> Priority {
+    fn priority(&self, place: Place, is_spared: bool) -> Priority {
         // A retired ledger's bound puts its liens first.
         let upper = self.shared.links.bound(place.ledger).upper.unwrap_or_default().for_ends();
         let end = self.shared.links.overtimes.of(place.ledger).end(place.expiry);
@@ -178,7 +201,7 @@ impl AccountRef<'_> {
         let is_sealed = self.is_sealed(place);
         let may_have_ended = life <= 0 && (is_sealed || !self.shared.is_retiring(place.ledger));
         let life = if is_sealed { -life } else { life };
-        Priority { price_in_doubt, is_sealed, link_is_dark, may_have_ended, waits, life }
+        Priority { price_in_doubt, is_sealed, link_is_dark, may_have_ended, is_spared, waits, life }
     }
 
     /// Whether a holding has units that may pay.

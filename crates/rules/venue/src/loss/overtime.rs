@@ -79,6 +79,20 @@ impl AccountRef<'_> {
         links.ending_below(staging).min(due)..due
     }
 
+    /// The expiries of the claims that pay after all others with time left. A lien is seized in its
+    /// overtime only if its account needs it.
+    pub(crate) fn spared_expiries(&self, holding: &Holding) -> Range<Height> {
+        let none = Height(0)..Height(0);
+        if !self.can_wait(holding) {
+            return none;
+        }
+        let expiries = self.expiring_now(holding);
+        let is_spared = self.claims.of(self.id, holding.asset, expiries.clone()).next().is_some()
+            && self.last_standing().worst_gap() <= Usd::ZERO
+            && self.shared.version.has(Change::SpareLiensPayLast);
+        if is_spared { expiries } else { none }
+    }
+
     /// The parts of its claims that are due to go home, and take at most `spare` off the cover.
     fn spare_of(
         &self,

@@ -288,7 +288,7 @@ fn a_claim_that_may_have_ended_waits_again_once_its_overtime_is_announced() {
 fn a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link() {
     let mut desk = usual().with_overtime().with_long(USD, "20000", "800", minutes(50));
     let sound = desk.account('A').claims[0].lien;
-    desk.lock('A', FERRO, "20000");
+    let dark = desk.lock('A', FERRO, "20000");
     desk.set_link(FERRO, false);
     desk.pass(minutes(51));
     assert_eq!(desk.position('A'), n("800"));
@@ -304,5 +304,19 @@ fn a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link() {
     assert_eq!((seized(&desk), desk.position('A')), (vec![], n("800")), "a dip sells nothing");
     desk.set_link(FERRO, true);
     desk.pass(Span::seconds(2));
-    assert_eq!(seized(&desk), [(sound, n("4000"))]);
+    assert_eq!((seized(&desk), desk.dropped(sound)), (vec![(dark, n("4102.564103"))], n("20000")));
+}
+
+#[test]
+fn a_lien_that_stayed_for_a_dark_link_pays_in_its_overtime_if_its_account_needs_it() {
+    let mut desk = usual().with_overtime().with_long(USD, "20000", "800", minutes(50));
+    let sound = desk.account('A').claims[0].lien;
+    desk.lock('A', FERRO, "12000");
+    desk.set_link(FERRO, false);
+    desk.pass(minutes(51));
+    desk.mark("95");
+    desk.pass(Span::seconds(2));
+    desk.set_link(FERRO, true);
+    desk.pass(Span::seconds(2));
+    assert_eq!((seized(&desk), desk.position('A')), (vec![(sound, n("4000"))], n("800")));
 }
