@@ -14,4 +14,4 @@ Dropping the claim with the debt unpaid lost, since every other drop and release
 
 **Cost.** The debt may be paid in an asset with a higher conversion fee.
 
-**Tests.** `a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link`, whose last line expected the late seizure, and `a_lien_that_stayed_for_a_dark_link_pays_in_its_overtime_if_its_account_needs_it`.
+**Tests.** `a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link`, whose last line expected the late seizure, `a_lien_that_expired_in_an_outage_goes_home_whole_if_another_can_pay` and `a_lien_that_stayed_for_a_dark_link_pays_in_its_overtime_if_its_account_needs_it`.

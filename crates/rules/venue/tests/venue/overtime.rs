@@ -308,6 +308,17 @@ fn a_lapse_frees_no_sound_lien_on_the_strength_of_a_claim_on_a_dark_link() {
 }
 
 #[test]
+fn a_lien_that_expired_in_an_outage_goes_home_whole_if_another_can_pay() {
+    let mut desk = usual().with_overtime();
+    let expired = desk.lock_for('A', USD, "10000", minutes(50));
+    let live = desk.lock('A', FERRO, "20000");
+    desk.lose('A', 780);
+    desk.block_after(minutes(51), vec![]);
+    desk.pass(minutes(20));
+    assert_eq!((seized(&desk), desk.dropped(expired)), (vec![(live, n("800"))], n("10000")));
+}
+
+#[test]
 fn a_lien_that_stayed_for_a_dark_link_pays_in_its_overtime_if_its_account_needs_it() {
     let mut desk = usual().with_overtime().with_long(USD, "20000", "800", minutes(50));
     let sound = desk.account('A').claims[0].lien;
