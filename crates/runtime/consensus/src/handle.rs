@@ -7,7 +7,7 @@ use bytes::Bytes;
 use host::Host;
 use host::tls::PublicKey;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::disk::{folder, memo};
@@ -121,6 +121,18 @@ impl Consensus {
         }
         let order = Directive::Propose { term, block: Block::new(&block) };
         self.orders.send(order).map_err(|_| Refusal::NotLeader)
+    }
+
+    /// Lets this leader send the follower in `seat` its entries in batches, up to 20 ms late, for so
+    /// long from now. It does so only while it is busy, and others suffice to commit.
+    pub fn allow_batches(&self, seat: Seat, lasting: Duration) {
+        self.node.fanout.allow_batches(seat, Instant::now() + lasting);
+    }
+
+    /// Names the followers whose execution this leader waits for, in place of those named before. They
+    /// are sent every entry at once.
+    pub fn rely_on(&self, is_relied_on: impl Fn(Seat) -> bool) {
+        self.node.fanout.rely_on(is_relied_on);
     }
 
     /// An index at or past every entry committed before this call. A read is linearizable once the

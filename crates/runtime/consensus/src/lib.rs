@@ -15,6 +15,7 @@
 //! | `hold` | The purged entries that an observer still needs |
 //! | `net` | Who the peers are, what is said to them, and the connections that say it |
 //! | `leadership` | Who should lead |
+//! | `fanout` | Which followers are sent the log in batches |
 //! | `raft` | The log and the state machine that `openraft` drives |
 //! | `node` | What a process shares among its parts |
 //! | `snapshots` | Making, sending and fetching them |
@@ -29,6 +30,7 @@ mod config;
 mod disk;
 mod duties;
 mod error;
+mod fanout;
 mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

@@ -256,6 +256,7 @@ impl Supervisor {
         let log = Log {
             store: store.clone(),
             role: node.role.clone(),
+            fanout: node.fanout.clone(),
             preview: self.preview.clone(),
             sync_time: node.sync_time.clone(),
         };

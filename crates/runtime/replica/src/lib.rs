@@ -41,6 +41,7 @@ pub mod observer;
 pub mod payments;
 mod peers;
 mod pulls;
+mod readers;
 mod records;
 mod reports;
 mod routes;

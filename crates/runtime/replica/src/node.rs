@@ -1,7 +1,7 @@
 //! What every task of a running replica can see.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use consensus::{Consensus, Readiness, Status};
@@ -42,6 +42,8 @@ pub struct Node {
     /// For each peer, when this replica asked the last question to which it said that it had prepared.
     pub prepared_at: [AtomicU64; wire::KEYS],
     pub pulls: parking_lot::Mutex<Pulls>,
+    /// How many connections need each block from this replica at once.
+    pub readers: AtomicUsize,
     pub anchor: Anchor,
     pub stamps: Arc<Stamps>,
     pub reports: Reports,

@@ -71,6 +71,9 @@ pub enum Note {
     AskHeld(Position),
     /// Some entries that end with that one, or else nothing.
     Held(Vec<u8>),
+    /// To the leader: `false` just before each `Clock` while no client needs each block from the
+    /// sender at once, and `true` as soon as one does.
+    HasReaders(bool),
 }
 
 /// One replica's signature on a checkpoint.

@@ -117,6 +117,7 @@ pub(crate) async fn step_down(node: &Node, raft: &Raft, term: u64, successor: Se
     if node.role.resign(term) {
         tracing::info!(term, successor, "stepping down");
         node.note(Event::SteppedDown);
+        node.fanout.reset();
         drop(raft.trigger().transfer_leader(successor.into()).await);
     }
 }

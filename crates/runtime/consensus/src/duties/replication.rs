@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream, FuturesOrdered};
@@ -20,7 +20,7 @@ use store::Store;
 
 use crate::format::{Types, Vote};
 use crate::leadership::Event;
-use crate::net::protocol::{Append, Request, Response};
+use crate::net::protocol::{Append, Appended, Request, Response};
 use crate::net::{NoAnswer, Traffic};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotFile};
@@ -101,6 +101,12 @@ impl Client {
         purges.fuse().boxed()
     }
 
+    /// Whether the follower's next entries wait, to leave as one batch.
+    fn is_held(&self, context: &Context) -> bool {
+        self.traffic == Traffic::Log
+            && self.node.fanout.poll_released(self.seat, context).is_pending()
+    }
+
     fn acknowledged(
         &self,
         bytes: usize,
@@ -110,6 +116,9 @@ impl Client {
         let Some(Response::Appended(result)) = answer else { return Err(unreachable().into()) };
         self.node.caution.in_step();
         self.node.note(Event::Acknowledged { by: self.seat, bytes });
+        if let (Traffic::Log, Appended::Synced(Some(last))) = (self.traffic, &result) {
+            self.node.fanout.acknowledged(self.seat, last.index);
+        }
         Ok(result.into())
     }
 }
@@ -132,9 +141,13 @@ impl NetStreamAppend<Types> for Client {
         let results = stream::poll_fn(move |context| {
             while window_bytes < WINDOW_BYTES
                 && window.len() < WINDOW_REQUESTS
+                && !(has_begun && self.is_held(context))
                 && let Poll::Ready(Some(request)) = requests.poll_next_unpin(context)
             {
                 let append = Append::from(request);
+                if has_begun && self.traffic == Traffic::Log {
+                    self.node.fanout.sent(self.seat, append.last_index());
+                }
                 // Past a stream's first request, an empty one only announces a commit. Its answer
                 // would say nothing new, and would be a quarter of all messages.
                 if std::mem::replace(&mut has_begun, true) && append.records.is_empty() {

@@ -19,6 +19,7 @@ use self::endorsements::Endorsements;
 use self::signs::Signs;
 use crate::disk::SyncTime;
 use crate::disk::memo::Memo;
+use crate::fanout::Fanout;
 use crate::hold::Hold;
 use crate::leadership::{Event, Leadership};
 use crate::net::roster::Roster;
@@ -39,6 +40,7 @@ pub(crate) struct Node {
     pub roster: Roster,
     pub peers: Peers,
     pub role: Arc<Role>,
+    pub fanout: Arc<Fanout>,
     pub leadership: Mutex<Leadership>,
     /// Set off when an event has brought its deadline forward.
     pub step_sooner: Notify,
@@ -73,7 +75,7 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// Also returns the tasks that keep the connections to the peers.
+    /// Also returns the tasks that keep the connections to the peers, and time their batches.
     pub fn new(
         host: Host,
         config: Config,
@@ -84,7 +86,9 @@ impl Node {
         let config = Arc::new(config);
         let roster = Roster::new(config.clone(), recalled);
         let caution = Caution::default();
-        let (peers, channels) = Peers::dial(&host, &roster, &caution);
+        let (peers, mut tasks) = Peers::dial(&host, &roster, &caution);
+        let fanout = Arc::new(Fanout::new(config.seat));
+        tasks.spawn(fanout.clone().run());
         let leadership = Leadership::new(
             config.seat,
             config.tuning.silence,
@@ -95,6 +99,7 @@ impl Node {
         let node = Self {
             roster,
             peers,
+            fanout,
             role: Arc::new(Role::new(config.seat)),
             leadership: Mutex::new(leadership),
             step_sooner: Notify::new(),
@@ -119,7 +124,7 @@ impl Node {
             config,
             host,
         };
-        (Arc::new(node), channels)
+        (Arc::new(node), tasks)
     }
 
     pub fn note(&self, event: Event) {

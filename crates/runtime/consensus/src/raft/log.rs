@@ -11,6 +11,7 @@ use store::Store;
 
 use super::Role;
 use crate::disk::{SyncTime, folder};
+use crate::fanout::Fanout;
 use crate::format::{Ballot, Entry, LogId, Record, Types, Vote, encode};
 use crate::{Position, Preview};
 
@@ -21,6 +22,7 @@ const REQUEST_BYTES_MAX: u64 = 1 << 20;
 pub(crate) struct Log {
     pub store: Store,
     pub role: Arc<Role>,
+    pub fanout: Arc<Fanout>,
     pub preview: Arc<Preview>,
     pub sync_time: SyncTime,
 }
@@ -93,6 +95,7 @@ impl RaftLogStorage<Types> for Log {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let ballot = Ballot::from(*vote);
         self.role.voted(ballot);
+        self.fanout.reset();
         let timed = self.sync_time.begin();
         Ok(self.store.save_vote(encode(&ballot)).await.map(|()| timed())?)
     }
@@ -110,10 +113,14 @@ impl RaftLogStorage<Types> for Log {
             let Record { position, payload } = entry.into();
             store::Entry { id: position.stored(), payload }
         });
+        let stored = Vec::from_iter(stored);
+        let led = self.role.won().and(stored.last()).map(|it| (self.fanout.clone(), it.id.index));
+        led.iter().for_each(|(fanout, index)| fanout.appended(*index));
         let timed = self.sync_time.begin();
-        self.store.append(stored.collect(), |result| {
+        self.store.append(stored, |result| {
             timed();
             synced.io_completed(result.map_err(Into::into));
+            led.into_iter().for_each(|(fanout, index)| fanout.synced(index));
         });
         // The write has begun, so the time that this takes overlaps the sync.
         blocks.iter().for_each(|(position, block)| (self.preview)(*position, block));

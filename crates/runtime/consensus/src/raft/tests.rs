@@ -35,6 +35,7 @@ impl StoreBuilder<Types, Log, State> for World {
         let log = Log {
             store: store.clone(),
             role: role.clone(),
+            fanout: crate::fanout::Fanout::new(0).into(),
             preview: Stateless.preview().into(),
             sync_time: Default::default(),
         };

@@ -91,7 +91,12 @@ impl Service {
                 let patience = rejoin::PATIENCE + self.node.sync_time.allowance();
                 timeout(patience, self.commit_floor(raft, caller)).await.ok().flatten()
             }
-            (Request::ReadIndex, Some(raft)) => reads::confirm(raft).await.map(Response::ReadIndex),
+            (Request::ReadIndex, Some(raft)) => {
+                let index = reads::confirm(raft).await;
+                // Its readers now wait for it to execute that far.
+                self.node.fanout.allow_batches(caller.seat, Instant::now());
+                index.map(Response::ReadIndex)
+            }
         };
         // If the caller was fenced meanwhile, a report may have left out what it is about to count.
         response

@@ -1,5 +1,6 @@
 //! Five real replicas on simulated machines, in virtual time.
 
+mod batching;
 mod comparing;
 mod damage;
 mod disks;

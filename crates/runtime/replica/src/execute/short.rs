@@ -10,8 +10,9 @@ use super::Head;
 /// These take 150 to 500 µs, which is less than one commit. Larger blocks gain little, because
 /// handing one to the execution thread costs about 60 µs whatever its size.
 const SHORT_STEPS_MAX: usize = 64;
-/// When more than this commit at once, the replica is catching up and has other work to overlap.
-pub const SHORT_BLOCKS_MAX: usize = 4;
+/// When more than this commit at once, the replica is catching up and has other work to overlap. A
+/// leader's batch for a follower has fewer.
+pub const SHORT_BLOCKS_MAX: usize = 12;
 
 /// Whether `block`, which follows `head`, is expected to take very little time.
 ///

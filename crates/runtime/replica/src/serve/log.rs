@@ -14,6 +14,7 @@ use wire::{Refusal, Stamp};
 use super::{Reply, Services};
 use crate::error::LEADS;
 use crate::limits::{SEED_LEASE, SEED_TIME_MAX, SEED_WAIT_MAX, time_to_read};
+use crate::readers::Reading;
 
 /// Blocks are gathered for this long, so that each does not cost a write here and a sync there.
 const GATHERING_TIME: Duration = Duration::from_millis(10);
@@ -59,8 +60,11 @@ async fn send(
     let (mut heads, began) = (node.head.clone(), Instant::now());
     let mut lease_end = began + SEED_LEASE;
     let mut may_lead = services.observer_on(&reply.connection).is_some();
+    // A standby's lag is what a lost site costs. Nobody waits for an observer.
+    let mut reading = Some(Reading::new(node));
     loop {
         reply.connection.outbox.room().await;
+        reading.take_if(|_| services.observer_on(&reply.connection).is_some());
         node.require_sound()?;
         if node.status.borrow().leading.is_some() && !may_lead {
             return Err(Refusal::unavailable(LEADS));

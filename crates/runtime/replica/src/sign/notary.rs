@@ -216,8 +216,14 @@ impl Gathering {
         node.metrics.certificates.inc();
         self.tally.close(certificate.checkpoint.block);
         let round = round_of(&certificate.checkpoint, node.protocol().pace);
-        if self.round.replace(round) != Some(round) && node.leader() == Some(node.config.replica) {
-            Note::Certified(signings_of(&certificate)).broadcast(node);
+        let is_new_round = self.round.replace(round) != Some(round);
+        if node.leader() == Some(node.config.replica) {
+            // A follower that is quick to sync may still be slow to sign, or lack its key.
+            let signers = &certificate.attestations;
+            node.consensus.rely_on(|seat| signers.iter().any(|it| it.replica.0 == seat));
+            if is_new_round {
+                Note::Certified(signings_of(&certificate)).broadcast(node);
+            }
         }
         self.newest.send_replace(Some(Arc::new(Final { certificate, links })));
     }

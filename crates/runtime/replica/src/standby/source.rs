@@ -13,6 +13,7 @@ use host::Host;
 use ledger::Rules;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use wire::stream::{Request, Response};
 use wire::{
     Coverage, KEYS, LogEntry, Origin, QUORUM, Refusal, Role, SecretKey, Span, Stamp, Version,
@@ -329,6 +330,7 @@ impl Source {
         // A seed's first shipment is large too.
         let (began, mut quiet) =
             (Instant::now(), if after.is_none() { QUIET_MAX } else { patience });
+        let mut introduction = None;
         loop {
             let is_seeding = copy.mirror.last().is_none();
             let (shipment, newest) = match timeout(quiet, shipments.next()).await {
@@ -336,6 +338,9 @@ impl Source {
                 Ok(other) => return Left::after(other),
                 Err(_) => return Left::Other("it is silent".into()),
             };
+            if introduction.is_none() && !asks_leader {
+                introduction = self.introduce(&connection);
+            }
             if is_seeding
                 && Mirror::seed_in(&shipment).is_some_and(|it| !useful.contains(&it.index))
             {
@@ -379,6 +384,14 @@ impl Source {
                 return Left::Other("it is behind, or this machine's clock is ahead".into());
             }
         }
+    }
+
+    /// Tells a follower that its reader is an observer, so that it need not get each block at once.
+    fn introduce(&self, follower: &Connection) -> Option<AbortOnDropHandle<()>> {
+        let ((key, origin), follower) = (self.observer.clone()?, follower.clone());
+        let identity = self.ledger.identities()[self.seat];
+        let greeting = async move { _ = follower.identify(&key, origin, identity).await };
+        Some(AbortOnDropHandle::new(tokio::spawn(greeting)))
     }
 
     /// An earlier seed would lead to the last copy's dead end again, unless the ledger has been restored since.

@@ -24,6 +24,7 @@ const STAGES: &[(&str, &[&str])] = &[
     ("stamps", &["execute"]),
     ("node", &["execute", "stamps"]),
     ("peers", &["node"]),
+    ("readers", &["node", "peers"]),
     ("records", &["execute", "peers"]),
     ("attest", &["node", "peers"]),
     ("backfill", &["node", "peers"]),
@@ -31,11 +32,14 @@ const STAGES: &[(&str, &[&str])] = &[
     ("sign", &["execute", "node", "peers", "lead"]),
     ("notices", &["node", "peers"]),
     ("monitor", &["execute", "node"]),
-    ("serve", &["execute", "node", "peers", "records", "lead", "sign", "notices"]),
+    ("serve", &["execute", "node", "peers", "readers", "records", "lead", "sign", "notices"]),
     ("standby", &["execute", "monitor"]),
     ("observer", &["execute", "records", "monitor", "serve", "standby"]),
     ("feed_server", &["monitor", "serve", "standby"]),
-    ("routes", &["execute", "node", "peers", "attest", "backfill", "lead", "sign", "serve"]),
+    (
+        "routes",
+        &["execute", "node", "peers", "readers", "attest", "backfill", "lead", "sign", "serve"],
+    ),
 ];
 
 /// These put the others together, and nothing imports them.

@@ -2,6 +2,7 @@
 
 mod activation;
 mod attestations;
+mod batches;
 mod clock;
 mod commands;
 mod crowds;
