@@ -18,6 +18,8 @@ use crate::readers::Reading;
 
 /// Blocks are gathered for this long, so that each does not cost a write here and a sync there.
 const GATHERING_TIME: Duration = Duration::from_millis(10);
+/// An observer executes only this often, so it gains little from more shipments.
+const OBSERVER_GATHERING_TIME: Duration = Duration::from_millis(30);
 
 /// Where a standby asks to begin.
 #[derive(Clone, Copy)]
@@ -87,7 +89,7 @@ async fn send(
         } else if turn.is_some() || !reaches_end {
             tokio::task::yield_now().await;
         } else {
-            sleep(GATHERING_TIME).await;
+            sleep(if reading.is_some() { GATHERING_TIME } else { OBSERVER_GATHERING_TIME }).await;
             heads.changed().await.map_err(|_| Refusal::unavailable("this replica is stopping"))?;
         }
     }
