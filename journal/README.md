@@ -129,6 +129,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Dividing the venue's state](dividing-the-venue.md)
 - [Flat state on the crash's path](flat-state.md)
 - [What a small block costs](small-blocks.md)
+- [Sending two followers the log in batches](batching-for-followers.md)
 - [What the leader spends on a command](the-leaders-thread.md)
 - [Making the venue wait less for memory](venue-memory-layout.md)
 - [Where a venue replica's memory goes](memory.md)

@@ -7,12 +7,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::group::{ALL, Group, ms, others};
 
-/// A group within one site, whose followers all accept batches, and which has been busy for a while.
+/// A group within one site, whose followers all accept batches, and which has been busy for a while. The
+/// two seats that stand last have slower disks.
 async fn busy_group(seed: u64) -> Group {
     let group = Group::new(seed).await;
     group.world.set_delay(ms(1)..ms(1));
     group.machines.iter().for_each(|it| it.set_job_delay(Duration::ZERO..Duration::ZERO));
-    let leader = group.leader().await;
+    let [leader, _, _, slow @ ..] = group.cast().await;
+    slow.into_iter().for_each(|seat| group.machine(seat).set_job_delay(ms(1)..ms(1)));
     others(&[leader])
         .into_iter()
         .for_each(|it| group.consensus(leader).allow_batches(it, ms(60_000)));
@@ -50,10 +52,9 @@ async fn commit(group: &Group, blocks: usize) -> Load {
 #[tokio::test(start_paused = true)]
 async fn two_followers_get_batches_and_have_every_block_within_25_ms() {
     let group = busy_group(1).await;
-    let [leader, next, ..] = group.cast().await;
+    let [leader, next, other, ..] = group.cast().await;
     let load = commit(&group, 200).await;
-    assert_eq!(load.batched().len(), 2, "{:?}", load.lags);
-    assert!(!load.batched().contains(&next));
+    assert_eq!(load.batched(), others(&[leader, next, other]), "{:?}", load.lags);
     assert!(load.slowest_commit <= ms(3), "{:?}", load.slowest_commit);
     sleep(ms(25)).await;
     assert!(ALL.into_iter().all(|seat| group.blocks(seat) == group.blocks(leader)));
@@ -65,8 +66,9 @@ async fn batched_followers_take_over_from_two_that_fall_silent() {
     let (leader, batched) = (group.leader().await, commit(&group, 50).await.batched());
     assert_eq!(batched.len(), 2);
     group.isolate(&others(&[leader, batched[0], batched[1]]));
+    // It waits for twice the usual 2 ms, and then for one commit on the slower disks.
     assert!(commit(&group, 1).await.slowest_commit <= ms(9));
-    assert!(commit(&group, 50).await.slowest_commit <= ms(3));
+    assert!(commit(&group, 50).await.slowest_commit <= ms(4));
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,8 +101,9 @@ async fn a_read_at_a_batched_follower_waits_for_no_batch() {
 async fn the_next_seat_still_wins_the_first_turn_when_the_leader_dies() {
     for seed in 0..8 {
         let mut group = busy_group(seed).await;
-        let [leader, next, ..] = group.cast().await;
-        // Others commit before it does.
+        let [leader, next, _, other, _] = group.cast().await;
+        // Two others commit before it does.
+        group.machine(other).set_job_delay(Duration::ZERO..Duration::ZERO);
         group.machine(next).set_job_delay(ms(1)..ms(1));
         commit(&group, 50 + seed as usize).await;
         let blocks = group.blocks(leader);

@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
+use client::Connection;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 use wire::stream::{Request, Response};
 use wire::*;
 
-use crate::group::{Group, next};
+use crate::group::Group;
 use crate::notebook::send_urgent;
-use crate::{VENUE, alice, pass, proofs};
+use crate::{alice, pass, proofs};
 
-/// A ledger within one site, which sends 500 messages a second.
+/// A ledger within one site, which sends 500 messages a second. Two followers are slower than the rest.
 async fn busy_home() -> (Group, JoinSet<()>) {
     let home = Group::home().await;
     home.world.set_delay(Duration::from_millis(1)..Duration::from_millis(1));
     home.seats.iter().for_each(|it| it.machine.set_job_delay(Duration::ZERO..Duration::ZERO));
+    let ([_, _, _, slow @ ..], delay) = (home.ranks().await, Duration::from_millis(1));
+    slow.into_iter().for_each(|seat| home.seats[seat].machine.set_job_delay(delay..delay));
     let client = home.client.separate();
     let load = JoinSet::from_iter([async move {
         loop {
@@ -28,18 +30,19 @@ async fn busy_home() -> (Group, JoinSet<()>) {
     (home, load)
 }
 
-/// The followers whose execution stands still for over 12 ms at a time.
+async fn executed(replica: &Connection) -> Stamp {
+    let Some(Response::Status(status)) = replica.call(&Request::Status).await else { panic!() };
+    status.executed.stamp
+}
+
+/// The followers whose execution falls 15 ms behind the leader's.
 async fn batched(home: &Group) -> Vec<usize> {
-    let mut batched = vec![];
+    let (leader, mut batched) = (home.connect(home.leader().await).await, vec![]);
     for seat in 0..KEYS {
-        let (replica, mut last) = (home.connect(seat).await, (0, Instant::now()));
+        let replica = home.connect(seat).await;
         for _ in 0..40 {
-            let Some(Response::Status(status)) = replica.call(&Request::Status).await else {
-                panic!()
-            };
-            if status.executed.number != last.0 {
-                last = (status.executed.number, Instant::now());
-            } else if last.1.elapsed() > Duration::from_millis(12) {
+            let (newest, own) = tokio::join!(executed(&leader), executed(&replica));
+            if newest.since(own) >= Span::millis(15) {
                 batched.push(seat);
                 break;
             }
@@ -69,28 +72,13 @@ async fn followers_get_batches_though_observers_read_them_but_not_while_a_relay_
 }
 
 #[tokio::test(start_paused = true)]
-async fn certificates_do_not_wait_for_batches_when_a_prompt_follower_cannot_sign() {
+async fn a_slow_follower_gets_no_batches_while_it_signs_for_a_quick_one_that_has_no_key() {
     let (mut home, _load) = busy_home().await;
-    let [leader, keyless, ..] = home.ranks().await;
+    let [_, keyless, ..] = home.ranks().await;
     home.seats[keyless].kill();
     home.seats[keyless].ring.0.lock().unwrap().clear();
     home.seats[keyless].start();
     home.serving(keyless).await;
-    // Only it and one other commit in the usual time.
-    let [_, _, _, slow @ ..] = home.ranks().await;
-    let delay = Duration::from_millis(1);
-    slow.into_iter().for_each(|seat| home.seats[seat].machine.set_job_delay(delay..delay));
     pass(1_000).await;
-    let request =
-        Request::Proofs { destination: VENUE, lane: URGENT_LANE, from: Cursor::default() };
-    let mut stream = home.subscribe(leader, request).await;
-    for _ in 0..20 {
-        next(&mut stream).await;
-    }
-    let began = Instant::now();
-    for _ in 0..100 {
-        let waiting = Instant::now();
-        next(&mut stream).await;
-        assert!(waiting.elapsed() < Duration::from_millis(12), "after {:?}", began.elapsed());
-    }
+    assert_eq!(batched(&home).await.len(), 1);
 }
