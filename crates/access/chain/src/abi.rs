@@ -28,12 +28,16 @@ sol! {
         function pause(uint8 how);
         /// Once anyone is admitted, nobody else may receive it.
         function admit(address holder);
+        /// Only a simulated one has this. It then logs a fee and the rest as two transfers, as USDT does.
+        function logFees();
     }
 
     interface Safe {
         event SafeMultiSigTransaction(address to, uint256 value, bytes data, uint8 operation,
             uint256 safeTxGas, uint256 baseGas, uint256 gasPrice, address gasToken,
             address refundReceiver, bytes signatures, bytes additionalInfo);
+        event SafeModuleTransaction(address module, address to, uint256 value, bytes data,
+            uint8 operation);
         event ExecutionSuccess(bytes32 indexed txHash, uint256 payment);
         event ExecutionFailure(bytes32 indexed txHash, uint256 payment);
 

@@ -5,6 +5,7 @@
 //! block, so blocks that it has yet to check are first searched in the node's index.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use alloy_primitives::{B256, Log};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ const SEARCHES_MAX: usize = 32;
 pub struct Follower {
     node: Node,
     progress: Progress,
+    is_wanted: Arc<dyn Fn(&Log) -> bool + Send + Sync>,
     /// Hashes of final blocks.
     hashes: BTreeMap<u64, B256>,
     heads: HashMap<B256, Head>,
@@ -65,7 +67,12 @@ impl Follower {
     pub fn new(node: Node, start: u64, filters: Vec<Filter>) -> Self {
         let (finalized, logs, gaps, hashes, heads, recent, tail) = Default::default();
         let progress = Progress { start, filters, finalized, logs, gaps };
-        Self { node, progress, hashes, heads, recent, tail }
+        Self { node, progress, is_wanted: Arc::new(|_| true), hashes, heads, recent, tail }
+    }
+
+    /// Narrows its filters by what a node cannot search for.
+    pub fn keeping(self, is_wanted: impl Fn(&Log) -> bool + Send + Sync + 'static) -> Self {
+        Self { is_wanted: Arc::new(is_wanted), ..self }
     }
 
     pub fn progress(&self) -> &Progress {
@@ -163,7 +170,8 @@ impl Follower {
             let Some((last, gap)) = next else { break };
             let first = gap.first.max(last.saturating_sub(self.node.span() - 1));
             let found = filters.iter().map(|it| self.node.search(it, first, last));
-            for (block, log) in found.collect::<Result<Vec<_>>>()?.concat() {
+            let found = found.collect::<Result<Vec<_>>>()?.into_iter().flatten();
+            for (block, log) in found.filter(|it| (self.is_wanted)(&it.1)) {
                 logs.entry(block).or_default().push(log);
             }
             gap.searched = first;
@@ -179,6 +187,11 @@ impl Follower {
     /// How many final blocks have yet to be checked. With none, no log is missing.
     pub fn unchecked(&self) -> u64 {
         self.progress.gaps.iter().map(|it| it.last - it.first + 1).sum()
+    }
+
+    /// Whether no log is missing up to the final block `last`.
+    pub fn has_checked(&self, last: u64) -> bool {
+        self.progress.gaps.first().is_none_or(|it| last < it.first)
     }
 
     /// The logs up to the block `last`, with their blocks' numbers. Those of each filter are in order.
@@ -211,7 +224,8 @@ impl Follower {
             return Ok(block.clone());
         }
         let head = self.header(hash)?;
-        let logs = self.node.logs(&head, &self.progress.filters)?;
+        let mut logs = self.node.logs(&head, &self.progress.filters)?;
+        logs.retain(&*self.is_wanted);
         Ok((head, logs))
     }
 
@@ -251,7 +265,8 @@ impl Follower {
     /// Forgets all but the last final block.
     fn start_again(&mut self, replaced: u64) -> Error {
         let Progress { start, filters, finalized, .. } = self.progress.clone();
-        *self = Self::new(self.node.clone(), start, filters);
+        let is_wanted = self.is_wanted.clone();
+        *self = Self { is_wanted, ..Self::new(self.node.clone(), start, filters) };
         finalized.into_iter().for_each(|(last, hash)| self.extend(last, hash));
         Error::Replaced(replaced)
     }

@@ -27,6 +27,13 @@ pub struct Balances {
     pub held: Amount,
 }
 
+impl Balances {
+    /// What counts if the float has been [tampered with](crate::tampering).
+    pub(crate) fn without_float(self) -> Self {
+        Self { float: Amount::ZERO, held: self.reserve, ..self }
+    }
+}
+
 /// A gate's books beside the chain's balances, both as of the last block that the gate has read.
 #[derive(Clone, Debug, Serialize)]
 pub struct Backing {
@@ -128,11 +135,14 @@ impl Vault {
     /// It trusts the ledger only for what is owed.
     pub fn backing(&self, node: &Node, gate: &GateTotals) -> Result<Backing> {
         let head = self.confirm_whole(node, gate)?;
+        let (float, blocks) = (self.float_at(head.number), (self.start, head.number));
+        let is_lost = self.search_for_tampering(node, float, blocks)?.is_some();
         let compare = |&(asset, owed): &(AssetId, Amount)| {
             let balances = match self.token(asset)? {
                 token if token.since <= head.number => self.balances(node, token, &head)?,
                 _ => Balances::default(),
             };
+            let balances = if is_lost { balances.without_float() } else { balances };
             Ok(AssetBacking { asset, owed, balances, short: owed - owed.min(balances.held) })
         };
         let (block, finalized) = (head.number, node.finalized()?.number);

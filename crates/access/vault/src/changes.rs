@@ -95,7 +95,8 @@ impl Vault {
         })
     }
 
-    /// The requests that could run, and are neither a refill nor notice of a change that the file wants.
+    /// The requests that could run, and are neither a sound float's refill nor notice of a change that the
+    /// file wants.
     pub(crate) fn strange_requests<'a>(&self, reserve: &'a Reserve) -> Vec<&'a Request> {
         let notices = self.edits(reserve).into_iter().filter(|it| it.needs_notice());
         let notices = Vec::from_iter(notices.filter_map(|it| Some(self.notice(reserve, it)?.id)));
@@ -103,7 +104,9 @@ impl Vault {
         let wanted = self.members(self.float_at(u64::MAX));
         // Anyone else would first need a role, which takes a notice that is a fault in itself.
         let members = Vec::from_iter(reserve.members.keys().chain(wanted.keys()).map(|it| it.1));
-        let strange = |it: &&Request| it.refill(self, float).is_none() && !notices.contains(&it.id);
+        let is_refill =
+            |it: &Request| it.refill(self, float).is_some() && !reserve.distrusts(float);
+        let strange = |it: &&Request| !is_refill(it) && !notices.contains(&it.id);
         reserve.requests().filter(|it| members.contains(&it.caller)).filter(strange).collect()
     }
 

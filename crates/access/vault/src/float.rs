@@ -15,8 +15,8 @@ use crate::{Result, Vault};
 /// Nodes keep this many waiting transactions for any one account.
 const IN_FLIGHT_MAX: usize = 16;
 
-/// How long a replaced float has to run what was signed for it, which is a day on Ethereum. Thieves can make
-/// a call pass every trial and never run.
+/// How long a replaced float that was tampered with has to run what was signed for it, which is a day on
+/// Ethereum. Thieves can make its call pass every trial and never run. Any other is waited for until it has.
 const HANDOVER_BLOCKS: u64 = 7_200;
 
 /// A float as of the last block that a gate has read. Its next nonce there is the gate's next slot.
@@ -47,6 +47,10 @@ impl Vault {
         }
         Ok(outgoing)
     }
+
+    pub(crate) fn is_handover_late(&self, block: u64) -> bool {
+        self.float_at(block.saturating_sub(HANDOVER_BLOCKS)) == self.float_at(block)
+    }
 }
 
 impl Float {
@@ -62,11 +66,6 @@ impl Float {
         gate: &GateView,
         (address, read): (Address, &Head),
     ) -> Result<Option<Self>> {
-        if vault.float_at(read.number.saturating_sub(HANDOVER_BLOCKS))
-            == vault.float_at(read.number)
-        {
-            return Ok(None);
-        }
         let Some(nonce) = nonce_if_any(node, address, read)? else { return Ok(None) };
         let float = Self { address, nonce, slot: gate.progress.next_slot };
         let Some(first) = float.signed(vault, node, gate, read)?.1.into_iter().next() else {

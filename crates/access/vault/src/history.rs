@@ -12,7 +12,7 @@ use chain::{Address, U256};
 
 use crate::file::seconds;
 use crate::reserve::{ADMIN, name};
-use crate::{NOTICE, Request, Vault};
+use crate::{NOTICE, Request, Vault, tampering};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -20,6 +20,8 @@ pub(crate) struct History {
     pub founder: Option<Address>,
     /// The block in which that ended.
     pub founded: Option<u64>,
+    /// The block in which each float was first [tampered with](tampering), if it was.
+    pub tampered: BTreeMap<Address, u64>,
     /// By token, owner and spender.
     allowances: BTreeSet<[Address; 3]>,
     /// What no later change can undo, with the one contract that it concerns, if there is one.
@@ -80,6 +82,8 @@ impl History {
         let describe = |[token, owner, spender]: &[Address; 3]| {
             format!("{spender} has an allowance to take {token} from {owner}")
         };
-        lasting.map(|it| it.0.clone()).chain(standing.map(describe)).collect()
+        let tampered =
+            owners.iter().filter_map(|it| Some(tampering::describe(*it, *self.tampered.get(it)?)));
+        tampered.chain(lasting.map(|it| it.0.clone())).chain(standing.map(describe)).collect()
     }
 }

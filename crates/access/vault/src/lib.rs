@@ -26,6 +26,7 @@ mod reserve;
 mod restore_time;
 mod setup;
 mod signer;
+mod tampering;
 
 pub use balances::{Backing, Balances};
 pub use carrier::Carrier;

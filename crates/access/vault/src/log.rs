@@ -1,4 +1,4 @@
-//! Turns each finalized block into the items of a gate's log. They depend on that block alone, and
+//! Turns each finalized block into the items of a gate's log. They depend on no later block, and
 //! are in the gate's digest, so the reading of a past block must never change.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,8 @@ use wire::{Amount, GateItem, Key, Redemption};
 
 use crate::cursor::ITEMS_PER_BLOCK;
 use crate::file::STRIDE_MAX;
-use crate::{Error, Result, Token, Vault, parse_address};
+use crate::reserve::CHECKED_IN_A_ROUND;
+use crate::{Error, Reserve, Result, Token, Vault, parse_address};
 
 /// How many items a block may have for what its transfers have past the greatest [`Amount`]. Each hundred
 /// take a report, and a block's items must stay under [`ITEMS_PER_BLOCK`].
@@ -32,7 +33,7 @@ pub(crate) struct Block {
 pub(crate) struct Log(BTreeMap<u64, Arc<Block>>);
 
 impl Log {
-    /// `None` while the follower is on its way back to that block.
+    /// `None` while the follower is on its way back to that block, or to earlier ones that it depends on.
     pub fn block(
         &mut self,
         (vault, node): (&Vault, &Node),
@@ -43,7 +44,9 @@ impl Log {
         if let Some(block) = self.0.get(&number).filter(|it| it.head == head) {
             return Ok(Some(block.clone()));
         }
-        let block = Arc::new(read(vault, node, head)?);
+        let Some(block) = read((vault, node), follower, head)?.map(Arc::new) else {
+            return Ok(None);
+        };
         if self.0.len() as u64 >= 2 * STRIDE_MAX {
             self.0.clear();
         }
@@ -66,8 +69,29 @@ pub(crate) fn numbered(items: &[GateItem], next_slot: &mut u64) -> Vec<GateItem>
 }
 
 enum Entry<'a> {
-    Deposit { token: &'a Token, raw: U256, from: Address, owner: Option<Key>, reference: String },
-    Used { redemption: Option<Redemption>, has_moved: bool, succeeded: bool, reference: String },
+    Deposit {
+        token: &'a Token,
+        raw: U256,
+        from: Address,
+        owner: Option<Key>,
+        reference: String,
+    },
+    Used {
+        float: Address,
+        redemption: Option<Redemption>,
+        moved: Moved,
+        succeeded: bool,
+        reference: String,
+    },
+}
+
+/// What a payment's token logged as leaving the float.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Moved {
+    Nothing,
+    /// The token took a fee, or thieves took the payment.
+    Something,
+    WholeToPayee,
 }
 
 /// What a token's logs say entered and left the vault.
@@ -99,12 +123,16 @@ fn unless_refused<T>(answer: Result<T>, refusal: &mut Option<String>) -> Result<
     }
 }
 
-fn read(vault: &Vault, node: &Node, head: Head) -> Result<Block> {
+fn read(
+    (vault, node): (&Vault, &Node),
+    follower: &mut Follower,
+    head: Head,
+) -> Result<Option<Block>> {
     let (number, float, mut refusal) = (head.number, vault.float_at(head.number), None);
     let may_have = |bytes: &[u8]| head.logs_bloom.contains_input(BloomInput::Raw(bytes));
     let topics = [vault.reserve, float].map(|it| it.into_word());
     if !vault.floats().any(|it| may_have(&it[..])) && !topics.iter().any(|it| may_have(&it[..])) {
-        return Ok(Block { head, items: vec![], refusal });
+        return Ok(Some(Block { head, items: vec![], refusal }));
     }
     let (executed, mut reader) = (node.executed(&head)?, Reader::new(vault, number));
     let mut logs = executed.iter().flat_map(|it| &it.logs);
@@ -113,11 +141,21 @@ fn read(vault: &Vault, node: &Node, head: Head) -> Result<Block> {
         reader.outgoing = unless_refused(outgoing, &mut refusal)?.flatten();
     }
     executed.iter().for_each(|it| reader.read(it));
+    if reader.partial_payments().next().is_some() {
+        follower.check(CHECKED_IN_A_ROUND)?;
+        if !follower.has_checked(number) {
+            return Ok(None);
+        }
+        let reserve = Reserve::after(follower, &head);
+        reader
+            .partial_payments()
+            .for_each(|(float, succeeded)| *succeeded = !reserve.distrusts(float));
+    }
     let items = reader.items(node, &head, &mut refusal)?;
     if items.len() as u64 >= ITEMS_PER_BLOCK {
         Err(chain::Error::BadAnswer(format!("block {number} has {} items", items.len())))?;
     }
-    Ok(Block { head, items, refusal })
+    Ok(Some(Block { head, items, refusal }))
 }
 
 impl<'a> Reader<'a> {
@@ -150,8 +188,9 @@ impl<'a> Reader<'a> {
                 let (redemption, reference) =
                     (self.vault.redemption_in(&it, self.number), reference());
                 self.entries.push(Entry::Used {
+                    float: log.address,
                     redemption,
-                    has_moved: false,
+                    moved: Moved::Nothing,
                     succeeded: false,
                     reference,
                 });
@@ -160,13 +199,23 @@ impl<'a> Reader<'a> {
             } else if ExecutionFailure::decode_log_data(log).is_ok() {
                 running.pop();
             } else if ExecutionSuccess::decode_log_data(log).is_ok()
-                && let Some(Entry::Used { has_moved, succeeded, .. }) =
+                && let Some(Entry::Used { moved, succeeded, .. }) =
                     running.pop().map(|it| &mut self.entries[it.1])
             {
                 // Some tokens fail by returning false, so only a log counts.
-                *succeeded = *has_moved;
+                *succeeded = *moved != Moved::Nothing;
             }
         }
+    }
+
+    /// The successes that rest on a float's word, since the token logged less than the amount to the payee.
+    fn partial_payments(&mut self) -> impl Iterator<Item = (Address, &mut bool)> {
+        self.entries.iter_mut().filter_map(|it| match it {
+            Entry::Used { float, moved: Moved::Something, succeeded: succeeded @ true, .. } => {
+                Some((*float, succeeded))
+            }
+            _ => None,
+        })
     }
 
     fn transfer(
@@ -177,18 +226,14 @@ impl<'a> Reader<'a> {
         running: Option<(Address, usize)>,
         reference: impl Fn() -> String,
     ) {
-        if let Some((float, Entry::Used { redemption: Some(paid), has_moved, .. })) =
-            running.map(|(float, it)| (float, &mut self.entries[it]))
+        if let Some(Entry::Used { float, redemption: Some(paid), moved, .. }) =
+            running.map(|it| &mut self.entries[it.1])
+            && (from, token.asset) == (*float, paid.asset)
+            && !value.is_zero()
         {
-            // Thieves can make a float log anything, and a replaced one is still read after its theft.
-            let is_enough = match float == self.float {
-                true => !value.is_zero(),
-                false => {
-                    parse_address(&paid.to).is_ok_and(|it| it == to)
-                        && value >= token.raw(paid.amount)
-                }
-            };
-            *has_moved |= from == float && paid.asset == token.asset && is_enough;
+            let is_whole =
+                parse_address(&paid.to).is_ok_and(|it| it == to) && value >= token.raw(paid.amount);
+            *moved = (*moved).max(if is_whole { Moved::WholeToPayee } else { Moved::Something });
         }
         let flow = self.flows.entry(token.address).or_default();
         match [from, to].map(|it| it == self.float || it == self.vault.reserve) {
@@ -296,7 +341,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_payment_takes_no_success_from_one_inside_it_or_from_a_replaced_floats_word() {
+    fn a_payment_takes_no_success_from_one_inside_it_or_from_a_tampered_floats_word() {
         let [reserve, float, token, payee] = [1, 2, 3, 4].map(Address::repeat_byte);
         let file = format!(
             "deployment = '{}'\nledger = 1\nchain_id = 1\nstart = 0\nstride = 1\nreserve = '{reserve}'
@@ -333,13 +378,11 @@ mod tests {
         };
         let end = ExecutionSuccess { txHash: B256::ZERO, payment: U256::ZERO }.encode_log_data();
         let (moved, end) = (pay(payee, 5), Log { address: float, data: end });
-        let outcomes = |is_replaced: bool, logs: &[Log]| {
+        let outcomes = |is_tampered: bool, logs: &[Log]| {
             let mut reader = Reader::new(&vault, 0);
-            if is_replaced {
-                (reader.float, reader.outgoing) = (Address::ZERO, Some(float));
-            }
             let (input, logs) = (Default::default(), logs.into());
             reader.read(&Executed { hash: B256::ZERO, to: None, input, logs });
+            reader.partial_payments().for_each(|it| *it.1 = !is_tampered);
             let outcome = |entry: &Entry| match entry {
                 Entry::Used { redemption, succeeded, .. } => {
                     (redemption.as_ref().unwrap().id, *succeeded)

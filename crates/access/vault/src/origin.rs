@@ -1,22 +1,18 @@
 //! Checks how the contracts were deployed. The right code is not enough: another constructor, a Safe's
 //! set-up call or its first owners, or the founder's own calls could have left a power that no list shows.
 
-use alloy_sol_types::{SolCall, SolEvent, SolInterface};
+use alloy_sol_types::{SolCall, SolEvent};
 use chain::abi::AccessManager::{RoleGranted, executeCall};
-use chain::abi::Safe::{SafeMultiSigTransaction, setupCall, swapOwnerCall};
+use chain::abi::Safe::setupCall;
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
-use chain::abi::SafeOwners::SafeOwnersCalls;
-use chain::abi::Token::{Approval, Transfer, transferCall};
-use chain::{Address, Code, Executed, Filter, Head, Log, Node, U256};
+use chain::abi::Token::{Approval, Transfer};
+use chain::{Address, Code, Executed, Filter, Head, Log, Node};
 
-use crate::{Error, Reserve, Result, Vault};
+use crate::{Error, Reserve, Result, Vault, tampering};
 
 /// `vault create` waits five minutes at most for each of its transactions, and Ethereum makes this many
 /// blocks in over three hours.
 const FOUNDING_BLOCKS_MAX: u64 = 1_000;
-
-/// Bounds how many of a float's transactions are in memory.
-const PAST_BLOCKS_AT_ONCE: u64 = 10_000;
 
 fn unpublished() -> Error {
     let cause = "the transactions in `deployed_by` did not deploy just the published contracts";
@@ -135,40 +131,13 @@ impl Vault {
                 && self.has_code(node, at, (factory, Code::SafeFactory))?
                 && self.has_code(node, at, (singleton, Code::Safe))?
             {
-                let has_always_been_theirs = setup.threshold >= U256::from(self.threshold)
-                    && setup.owners.iter().all(|it| self.signers.contains(it));
-                return match has_always_been_theirs {
-                    true => Ok(()),
-                    false => self.check_past(node, float, block, at),
+                // Its first owners could have planted a key or an allowance. Later blocks are followed.
+                return match self.search_for_tampering(node, float, (block, self.start))? {
+                    Some(block) => Err(Error::Unsound(tampering::describe(float, block))),
+                    None => Ok(()),
                 };
             }
         }
         Err(unpublished())
-    }
-
-    /// Other owners, or fewer, could have planted a key or an allowance, so the float must have run only the
-    /// calls that signers make, and changes of owner.
-    fn check_past(&self, node: &Node, float: Address, first: u64, at: &Head) -> Result<()> {
-        let topics = vec![vec![SafeMultiSigTransaction::SIGNATURE_HASH]];
-        let filter = Filter { addresses: vec![float], topics };
-        let is_usual = |log: &Log| {
-            SafeMultiSigTransaction::decode_log_data(log).is_ok_and(|it| {
-                let is_token = self.tokens.iter().any(|token| token.address == it.to);
-                let changes_owners = it.data.starts_with(&swapOwnerCall::SELECTOR)
-                    || SafeOwnersCalls::abi_decode(&it.data).is_ok();
-                it.operation == 0
-                    && (!is_token || it.data.starts_with(&transferCall::SELECTOR))
-                    && (it.to != float || changes_owners)
-            })
-        };
-        for first in (first..=at.number).step_by(PAST_BLOCKS_AT_ONCE as usize) {
-            let found =
-                node.search(&filter, first, at.number.min(first + PAST_BLOCKS_AT_ONCE - 1))?;
-            if let Some((block, _)) = found.iter().find(|it| !is_usual(&it.1)) {
-                let cause = format!("the float made a call in block {block} that no signer makes");
-                return Err(Error::Unsound(cause));
-            }
-        }
-        Ok(())
     }
 }

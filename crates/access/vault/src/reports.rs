@@ -82,7 +82,8 @@ impl Signer {
             }
         }
 
-        let mut stocks = vec![];
+        let (mut stocks, reserve) = (vec![], Reserve::after(&self.follower, head));
+        let is_lost = reserve.distrusts(vault.float_at(head.number));
         for token in vault.tokens_at(head.number) {
             let (asset, balances) = match vault.balances(node, token, head) {
                 Err(error @ Error::Chain(chain::Error::Refused { .. })) => {
@@ -91,6 +92,7 @@ impl Signer {
                 }
                 balances => (token.asset, balances?),
             };
+            let balances = if is_lost { balances.without_float() } else { balances };
             let settled = report.items.iter().map(|item| match item {
                 GateItem::Used { redemption: Some(it), .. } if it.asset == asset => it.amount.0,
                 _ => 0,
@@ -112,8 +114,7 @@ impl Signer {
                     .insert(place, GateReserve { asset, held, payable: Some(Amount::ZERO) });
             }
         }
-        if self.follower.has_searched_all() {
-            let reserve = Reserve::after(&self.follower, head);
+        if self.follower.has_searched_all() && !is_lost {
             let call = due(vault, node, gate, (&stocks, &reserve), head)?;
             report.items.extend(call.map(|it| GateItem::Call { call: it.to_string() }));
         }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use wire::Amount;
 
 use crate::history::History;
-use crate::{Error, Result, Token, Vault};
+use crate::{Error, Result, Token, Vault, tampering};
 
 /// Changes any rule, after [`NOTICE`](crate::NOTICE).
 pub(crate) const ADMIN: u64 = 0;
@@ -85,7 +85,9 @@ impl Vault {
             topics: vec![vec![Approval::SIGNATURE_HASH], owners],
         };
         let own = Filter { addresses: vec![self.reserve], topics: vec![] };
-        Follower::new(node.clone(), self.start, vec![own, approvals])
+        let (calls, reserve) = (tampering::transactions_of(self.floats()), self.reserve);
+        Follower::new(node.clone(), self.start, vec![own, approvals, calls])
+            .keeping(move |log| !tampering::is_routine(reserve, log))
     }
 }
 
@@ -126,7 +128,9 @@ impl Reserve {
             history,
         };
         for (block, log) in follower.logs(at.number) {
-            if let Ok(it) = Approval::decode_log_data(log) {
+            if tampering::is_transaction(log) {
+                reserve.history.tampered.entry(log.address).or_insert(block);
+            } else if let Ok(it) = Approval::decode_log_data(log) {
                 reserve.history.note_approval([log.address, it.owner, it.spender], it.value);
             } else if let Ok(it) = Events::decode_log(log) {
                 reserve.history.note(block, &it.data);
@@ -135,6 +139,11 @@ impl Reserve {
         }
         reserve.requests.retain(|_, it| at.timestamp < it.ready + REQUEST_LIFE);
         reserve
+    }
+
+    /// Whether `float` has been [tampered with](tampering).
+    pub(crate) fn distrusts(&self, float: Address) -> bool {
+        self.history.tampered.contains_key(&float)
     }
 
     pub fn lets_payers_transfer(&self, token: Address) -> bool {

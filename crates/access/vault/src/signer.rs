@@ -17,7 +17,7 @@ use crate::float::Float;
 use crate::log::{Log, numbered};
 use crate::maintenance::Maintenance;
 use crate::reserve::CHECKED_IN_A_ROUND;
-use crate::{Error, RestoreTime, Result, Vault, require};
+use crate::{Error, Reserve, RestoreTime, Result, Vault, require, tampering};
 
 /// How many blocks one round checks, so that a signer that is far behind saves its progress.
 const CHECKED_AT_ONCE_MAX: u64 = 1_000;
@@ -100,9 +100,14 @@ impl Signer {
             format_args!("the vault's file does not list {own}"),
         ));
         round.note(self.restore_time.require_passed(gate, &finalized));
+        let reserve = Reserve::after(&self.follower, &finalized);
+        let float = self.vault.float_at(finalized.number);
+        if let Some(&block) = reserve.history.tampered.get(&float) {
+            round.problems.push(Error::Unsound(tampering::describe(float, block)));
+        }
         let is_true = round.note(self.check(gate));
         if let Some(is_true) = is_true {
-            let endorsed = self.endorse(gate, (&read, &finalized), is_true, &mut round);
+            let endorsed = self.endorse(gate, (&read, &reserve), is_true, &mut round);
             round.note(endorsed);
         }
         let report = self.report(gate, &read, &finalized, &mut round);
@@ -204,7 +209,7 @@ impl Signer {
     fn endorse(
         &mut self,
         gate: &GateView,
-        (read, finalized): (&Head, &Head),
+        (read, finalized): (&Head, &Reserve),
         is_true: bool,
         round: &mut Round,
     ) -> Result<()> {
@@ -216,20 +221,21 @@ impl Signer {
         let (float, mut slots) = (Float::read(vault, node, gate, read)?, &gate.slots[..]);
         let outgoing = vault.outgoing(node, read.number, read)?;
         if let Some(old) = outgoing {
-            if Float::owing(vault, node, gate, (old, read))?.is_some() {
+            let is_given_up = finalized.distrusts(old) && vault.is_handover_late(read.number);
+            if !is_given_up && Float::owing(vault, node, gate, (old, read))?.is_some() {
                 return Ok(());
             }
             // The old float could still take this slot, so the new one starts with a call that fits any.
             slots = &slots[..1];
-        } else if float.address != vault.float_at(finalized.number + UNREAD_MAX) {
+        } else if float.address != vault.float_at(finalized.at.number + UNREAD_MAX) {
             // A signature that came late could complete a payment after the others had given it up.
             return Ok(());
         }
         let mut solvent = BTreeMap::new();
         for slot in slots {
-            let agreed = match outgoing {
-                Some(_) => &SlotPurpose::Empty,
-                None => self.agreed(gate, read, &slot.purpose),
+            let agreed = match outgoing.is_some() || finalized.distrusts(float.address) {
+                true => &SlotPurpose::Empty,
+                false => self.agreed(gate, read, &slot.purpose),
             };
             let transaction = self.vault.transaction(float.address, agreed)?;
             let digest =

@@ -11,6 +11,7 @@ use crate::abi::Safe::{
     setupCall,
 };
 use crate::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
+use crate::abi::Token::transferCall;
 use crate::{Code, recover};
 
 #[derive(Clone)]
@@ -69,7 +70,9 @@ impl Run {
             signatures.map(|it| Some(recover(digest, it)?.0)).collect::<Option<_>>()?;
         require(signers.is_sorted_by(|one, next| one < next))?;
         require(signers.iter().all(|it| safe.owners.contains(it)))?;
-        require(it.operation == 0 && it.value.is_zero() && it.gasPrice.is_zero())?;
+        // It runs no other contract's code as its own.
+        require(it.value.is_zero() && (it.operation == 0 || self.state.code(it.to).is_empty()))?;
+        let safe = self.state.safes.get_mut(&at)?;
         let additional = (safe.nonce, from, safe.threshold as u64).abi_encode();
         safe.nonce += 1;
         let started = SafeMultiSigTransaction {
@@ -87,9 +90,14 @@ impl Run {
         };
         self.emit(at, started);
         let succeeded = self.call(at, it.to, &it.data).is_some();
+        let payment = it.baseGas.checked_mul(it.gasPrice)?;
+        if !payment.is_zero() {
+            let refund = transferCall { to: it.refundReceiver, value: payment };
+            self.call(at, it.gasToken, &refund.abi_encode())?;
+        }
         match succeeded {
-            true => self.emit(at, ExecutionSuccess { txHash: digest, payment: U256::ZERO }),
-            false => self.emit(at, ExecutionFailure { txHash: digest, payment: U256::ZERO }),
+            true => self.emit(at, ExecutionSuccess { txHash: digest, payment }),
+            false => self.emit(at, ExecutionFailure { txHash: digest, payment }),
         }
         require(succeeded || !it.safeTxGas.is_zero()).map(|()| succeeded)
     }

@@ -15,6 +15,7 @@ pub struct Token {
     balances: BTreeMap<Address, U256>,
     frozen: BTreeMap<Address, u8>,
     fee_percent: u8,
+    logs_fees: bool,
     returns_nothing: bool,
     paused: u8,
     admitted: BTreeSet<Address>,
@@ -34,6 +35,7 @@ impl Token {
             TestTokenCalls::setBalance(it) => *self.balance(it.owner) = it.balance,
             TestTokenCalls::freeze(it) => _ = self.frozen.insert(it.owner, it.how),
             TestTokenCalls::pause(it) => self.paused = it.how,
+            TestTokenCalls::logFees(_) => self.logs_fees = true,
             TestTokenCalls::admit(it) => _ = self.admitted.insert(it.holder),
             TestTokenCalls::setHabits(it) => {
                 (self.fee_percent, self.returns_nothing) = (it.feePercent, it.returnsNothing);
@@ -73,7 +75,11 @@ impl Run {
         *token.balance(from) = token.balance(from).checked_sub(value)?;
         *token.balance(to) = token.balance(to).checked_add(value.checked_sub(fee)?)?;
         let returned = if token.returns_nothing { vec![] } else { true.abi_encode() };
-        self.emit(at, Transfer { from, to, value });
+        let logged_fee = if token.logs_fees { fee } else { U256::ZERO };
+        if !logged_fee.is_zero() {
+            self.emit(at, Transfer { from, to: at, value: logged_fee });
+        }
+        self.emit(at, Transfer { from, to, value: value - logged_fee });
         Some(returned)
     }
 }

@@ -3,10 +3,12 @@
 use alloy_sol_types::SolCall;
 use chain::Call;
 use chain::abi::AccessManager::{cancelCall, grantRoleCall};
+use chain::abi::TestToken::{logFeesCall, setHabitsCall};
 use tidewater_vault::Step;
 use wire::{Action, Amount, SecretKey};
 
 use crate::keys::{apply, from_reserve, reserve};
+use crate::thieves::tamper;
 use crate::world::*;
 
 on_both_chains! {
@@ -106,7 +108,7 @@ fn a_token_pays_nothing_before_its_first_block(chain: Chain) {
 }
 
 /// Two of the five chain keys are lost, and a new float has taken effect. No carrier has run meanwhile.
-fn replace_float(world: &mut World) {
+pub fn replace_float(world: &mut World) {
     world.carrier = None;
     world.vault.signers = (0..5).map(|seat| address(&format!("successor {seat}"))).collect();
     let since = world.chain.node.latest().unwrap().number + 5;
@@ -120,7 +122,7 @@ fn replace_float(world: &mut World) {
 }
 
 /// Makes up for the old float's tokens, and fills the new one.
-fn cover_and_refill(world: &mut World) {
+pub fn cover_and_refill(world: &mut World) {
     let cover = Action::Cover { asset: USD, amount: world.gate().books[0].short() };
     world.home.run(&SecretKey::from_phrase("bob"), cover).unwrap();
     world.chain.pass(7 * DAY);
@@ -183,17 +185,62 @@ fn a_new_float_starts_with_no_withdrawal(chain: Chain) {
 }
 
 #[test]
-fn a_replaced_float_that_never_runs_its_payment_is_given_up() {
+fn a_replaced_float_that_never_runs_its_payment_is_given_up_only_if_it_was_tampered_with() {
+    for is_tampered in [true, false] {
+        let mut world = World::funded(Chain::simulated());
+        world.withdraw("ann", 10);
+        world.withdraw("ann", 20);
+        world.report();
+        if is_tampered {
+            // That takes the first payment's nonce. The second stays signed while the signers are down.
+            tamper(&world);
+        }
+        replace_float(&mut world);
+        world.vault.stride = 50;
+        (0..5).for_each(|seat| world.start_signer(seat, &format!("successor {seat}")));
+        let signatures = world.gate().slots[0].endorsements.clone();
+        for is_over in [false, false, is_tampered] {
+            world.chain.mine(2_450);
+            (0..5).for_each(|_| world.report());
+            assert_eq!(world.gate().slots[0].endorsements != signatures, is_over);
+        }
+    }
+}
+
+#[test]
+fn a_replaced_floats_payment_of_a_token_that_logs_a_fee_is_not_refunded() {
     let mut world = World::funded(Chain::simulated());
+    world.call_token("issuer", logFeesCall {});
+    world.call_token("issuer", setHabitsCall { feePercent: 10, returnsNothing: false });
     world.withdraw("ann", 10);
+    world.settle();
+    world.withdraw("ann", 20);
     world.report();
     replace_float(&mut world);
-    world.vault.stride = 50;
-    (0..5).for_each(|seat| world.start_signer(seat, &format!("successor {seat}")));
-    let signatures = world.gate().slots[0].endorsements.clone();
-    for is_over in [false, false, true] {
-        world.chain.mine(2_450);
-        (0..5).for_each(|_| world.report());
-        assert_eq!(world.gate().slots[0].endorsements != signatures, is_over);
-    }
+    world.start_carrier();
+    world.settle();
+    assert_eq!((world.free("ann"), world.holds(address("ann"))), (usd(970), usd(WEALTH - 973)));
+    assert_eq!(world.gate().books[0].unpaid, Amount::ZERO);
+}
+
+/// An open bug: `journal/bugs/vault/old-float-pays-a-refunded-withdrawal.md`.
+#[test]
+#[should_panic(expected = "both floats paid it")]
+fn a_payment_whose_signatures_a_restore_lost_is_paid_by_one_float() {
+    let mut world = World::funded(Chain::simulated());
+    let mut late = world.carrier.take().unwrap();
+    world.withdraw("ann", 10);
+    let backup = world.home.clone();
+    world.report();
+    let lost = world.gate();
+    replace_float(&mut world);
+    world.restore(&backup);
+    world.confirm_gate();
+    world.start_carrier();
+    world.settle();
+    world.reopen();
+    cover_and_refill(&mut world);
+    assert_eq!(world.holds(address("ann")), usd(WEALTH - 990));
+    late.round(&lost).unwrap();
+    assert_eq!(world.holds(address("ann")), usd(WEALTH - 990), "both floats paid it");
 }

@@ -30,4 +30,5 @@ mod lies;
 mod nodes;
 mod refills;
 mod restores;
+mod thieves;
 mod tokens;

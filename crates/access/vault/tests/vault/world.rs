@@ -423,6 +423,16 @@ impl World {
 
     /// Has the float run `call` under the keys of the first `count` signers.
     pub fn steal(&self, count: usize, call: Call) -> chain::Result<()> {
+        self.steal_with(count, call, |_| ())
+    }
+
+    /// The same, after a `change` to the Safe's other terms.
+    pub fn steal_with(
+        &self,
+        count: usize,
+        call: Call,
+        change: impl FnOnce(&mut execTransactionCall),
+    ) -> chain::Result<()> {
         let (node, float) = (&self.chain.node, self.vault.float);
         let mut transaction = execTransactionCall {
             to: call.to,
@@ -436,6 +446,7 @@ impl World {
             refundReceiver: Address::ZERO,
             signatures: Bytes::new(),
         };
+        change(&mut transaction);
         let nonce = node.read(float, nonceCall {}, &node.latest()?)?.to();
         let digest = transaction.digest(self.vault.chain_id, float, nonce);
         let mut keys = Vec::from_iter((0..count).map(|seat| wallet(&format!("signer {seat}"))));
