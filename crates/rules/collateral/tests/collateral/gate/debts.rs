@@ -198,6 +198,24 @@ fn a_debt_on_an_open_ledger_takes_no_lien_until_a_repair_and_holds_its_familys_u
     assert_eq!((custody.locked("alice"), custody.short()), (vec![usd(60)], usd(0)));
 }
 
+/// A known issue: the ledger does not know whose payments lost blocks approved.
+#[test]
+#[should_panic = "she had the units and the payment"]
+fn units_whose_lost_payment_may_still_run_do_not_move_on_an_open_ledger() {
+    let mut custody = Custody::funded();
+    let backup = custody.home.clone();
+    custody.redeem("alice", 100).unwrap();
+    custody.approve();
+    custody.restore(&backup);
+    custody.change(|_| ()).unwrap();
+    custody.report();
+    custody.reopen_without_gate().unwrap();
+    custody.repair().unwrap();
+    _ = custody.transfer("alice", "bob", 100);
+    custody.settle();
+    assert_eq!(custody.short(), usd(0), "she had the units and the payment");
+}
+
 /// A known issue: the ledger cannot tell which liens the venue has released since the backup.
 #[test]
 #[should_panic = "the lien that was kept paid"]
