@@ -4,11 +4,13 @@
 
 **How it showed.** A token logged a fee of 0.1% and the rest as two transfers. A withdrawal of 100 was signed for the old float, which paid it after the change. The payee got 99.9, and the owner got the 100 units back. The old float's tokens count as lost by then, so the books stayed level.
 
-**Cause,** from reading. For a replaced float, `Reader::transfer` wants one log of the whole amount to the payee, since thieves can make that float log anything. `TestToken` logs the amount before its fee, so no test saw it.
+**Cause.** For a replaced float, `Reader::transfer` wanted one log of the whole amount to the payee, since thieves can make that float log anything. But being replaced says nothing about that, and neither does being in force. `TestToken` logs the amount before its fee, so no test saw it.
 
-**Fix.** None: this is open. Adding up the transfers alone would let thieves call nearly all of a payment a fee.
+**Fix.** The whole amount is asked only in a block in which [other code could have logged the payment](../../a-floats-word.md), whether or not the float is replaced. Adding up the transfers would have let thieves call nearly all of a payment a fee.
 
-**Script.** It ran on real processes, with helpers for starting a cluster that are not kept. There is no test yet.
+**Test.** `a_replaced_floats_payment_of_a_token_that_logs_a_fee_is_not_refunded` and `a_tampered_floats_payment_with_a_fee_counts_unless_other_code_could_have_logged_it`.
+
+**Script.** It ran on real processes, with helpers for starting a cluster that are not kept.
 
 ```text
 """No thief. The token's issuer switches on a fee of 0.1%, logged as USDT's is. A withdrawal is signed for the old float while the carrier is down,

@@ -4,11 +4,15 @@
 
 **How it showed.** With four chain keys, thieves hid a module on the float in force. It logged each withdrawal as paid and sent the tokens to them. The vault was never short, so the guardian passed each refill. They took 1,800 through a float with a target of 500, and `vault show` and `backing` exited with 0.
 
-**Cause,** from reading. For the float in force, `Reader::transfer` counts any transfer of the token as the payment, to anyone. Nothing reports a float's delegatecall or module call.
+**Cause.** For the float in force, `Reader::transfer` counted any transfer of the token as the payment, to anyone. That is right only while the float runs the published code, and nothing checked that it always had.
+A module is not even needed: a Safe can refund gas in any token, to anyone, inside an empty call that carries the redemption.
 
-**Fix.** None: this is open. Signers and guardians should treat any transaction of a float that signers do not make as a fault, and stop refills. Requiring the whole amount at the payee would [pay a token with a fee twice](replaced-float-pays-and-refunds-a-token-with-a-fee.md).
+**Fix.** A float is [tampered with](../../a-floats-word.md) from its first call of a kind that signers never make. Guardians then cancel its refills at once, signers give it no payment and report its tokens as lost, and a payment counts only if the token logs it whole to the payee, or no other code can have logged it.
+Guardians also pass no refill for a float whose deployment fails inspection, since its set-up could have done the same with no log.
 
-**Script.** It ran on real processes, with helpers for starting a cluster that are not kept. There is no test yet.
+**Test.** `a_diverted_withdrawal_is_refunded_and_the_float_gets_no_more`, `each_kind_of_tampering_stops_refills_and_payments`, `a_new_float_pays_what_a_tampered_one_was_not_given` and `a_float_that_was_deployed_with_a_way_in_gets_no_refill`.
+
+**Script.** It ran on real processes, with helpers for starting a cluster that are not kept.
 
 ```text
 """Thieves with four chain keys hide a module on the float in force, and leave its code alone. They front-run each withdrawal:

@@ -3,7 +3,7 @@
 // The contracts decide how many arguments their functions have.
 #![allow(clippy::too_many_arguments)]
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, U256, keccak256, uint};
 use alloy_sol_types::{SolStruct, SolValue, eip712_domain, sol};
 
 sol! {
@@ -53,6 +53,7 @@ sol! {
         function getModulesPaginated(address start, uint256 count)
             returns (address[] modules, address next);
         function masterCopy() returns (address);
+        function getStorageAt(uint256 slot, uint256 count) returns (bytes);
     }
 
     /// What its owners may have done by hand. The lists of a Safe show all that these change.
@@ -112,6 +113,9 @@ sol! {
 
 /// What comes before a Safe's first owner or module in its lists.
 pub const SAFE_SENTINEL: Address = Address::with_last_byte(1);
+/// Where a Safe stores its guard, which is a contract that it calls before and after each transaction.
+pub const SAFE_GUARD_SLOT: U256 =
+    uint!(0x4a204f620c8c5ccdca3fd54d003badd85ba500436a431f0cbda4f558c93c34c8_U256);
 /// How many seconds after it is ready an AccessManager's request can still be executed.
 pub const REQUEST_LIFE: u64 = 7 * 86_400;
 

@@ -189,11 +189,6 @@ impl Follower {
         self.progress.gaps.iter().map(|it| it.last - it.first + 1).sum()
     }
 
-    /// Whether no log is missing up to the final block `last`.
-    pub fn has_checked(&self, last: u64) -> bool {
-        self.progress.gaps.first().is_none_or(|it| last < it.first)
-    }
-
     /// The logs up to the block `last`, with their blocks' numbers. Those of each filter are in order.
     pub fn logs(&self, last: u64) -> impl Iterator<Item = (u64, &Log)> {
         let tail = self.tail.range(self.progress.finalized.map_or(0, |it| it.0 + 1)..);

@@ -36,6 +36,8 @@ pub struct Guardian {
     pub follower: Follower,
     /// The float whose origin has passed, with the reserve's.
     inspected: Option<Address>,
+    /// The float whose origin has failed. Its set-up could have tampered with it, and left no log.
+    suspect: Option<Address>,
     /// The ledger's block in the last round that could read it.
     ledger_block: Option<u64>,
     /// For each refill that waits, by its id and time. One that is repeated has the same id.
@@ -62,8 +64,18 @@ impl Verdict {
 impl Guardian {
     pub fn new(vault: Vault, node: Node, sender: Sender) -> Self {
         let follower = vault.follower(&node);
-        let (inspected, ledger_block, verdicts, most_room) = Default::default();
-        Self { vault, node, sender, follower, inspected, ledger_block, verdicts, most_room }
+        let (inspected, suspect, ledger_block, verdicts, most_room) = Default::default();
+        Self {
+            vault,
+            node,
+            sender,
+            follower,
+            inspected,
+            suspect,
+            ledger_block,
+            verdicts,
+            most_room,
+        }
     }
 
     /// Returns what is wrong. `gate` comes with its ledger's block, and is `None` if that cannot be read.
@@ -166,6 +178,7 @@ impl Guardian {
             let requested: i128 = refills.iter().map(|it| it.1.wide()).sum();
             let known = gate.zip(finalized).filter(|_| token.since <= latest.number);
             let is_needed = match known.map(|it| self.room(it, &token, latest)) {
+                _ if self.suspect == Some(float) => Some(false),
                 Some(Ok(room)) => {
                     let most = self.most_room.entry(asset).or_insert(room);
                     *most = room.max(*most);
@@ -239,7 +252,16 @@ impl Guardian {
         // A log that is missing would look like a role that is.
         require_checked(&self.follower)?;
         if self.inspected != Some(float) {
-            vault.check_origin(&self.node, reserve)?;
+            match vault.check_floats_origin(&self.node, float, &reserve.at) {
+                Ok(()) => self.suspect = None,
+                Err(error) => {
+                    if matches!(error, Error::Unsound(_)) {
+                        self.suspect = Some(float);
+                    }
+                    return Err(error);
+                }
+            }
+            vault.check_reserves_origin(&self.node, reserve)?;
             self.inspected = Some(float);
         }
         vault.check_rules(&self.node, reserve)

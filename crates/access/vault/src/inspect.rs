@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use alloy_sol_types::SolCall;
 use chain::abi::SAFE_SENTINEL;
-use chain::abi::Safe::{getModulesPaginatedCall, getOwnersCall, getThresholdCall, masterCopyCall};
+use chain::abi::Safe::{getModulesPaginatedCall, getOwnersCall, getThresholdCall};
 use chain::abi::Token::transferCall;
-use chain::{Address, Code, Head, Node, U256};
+use chain::{Address, Head, Node, U256};
 use wire::Stamp;
 
 use crate::changes::Edit;
@@ -60,11 +60,8 @@ impl Vault {
     }
 
     fn faults_of_float(&self, node: &Node, float: Address, at: &Head) -> Result<Vec<String>> {
-        let singleton = node.try_read(float, masterCopyCall {}, at)?.unwrap_or_default();
-        for it in [(float, Code::SafeProxy), (singleton, Code::Safe)] {
-            if !self.has_code(node, at, it)? {
-                return Ok(vec!["the float does not run the published code".into()]);
-            }
+        if !self.runs_published_code(node, float, at)? {
+            return Ok(vec!["the float does not run the published code".into()]);
         }
         let mut faults = vec![];
         // While a float waits to be replaced, the file has its successor's signers.

@@ -1,4 +1,4 @@
-//! Turns each finalized block into the items of a gate's log. They depend on no later block, and
+//! Turns each finalized block into the items of a gate's log. They depend on that block alone, and
 //! are in the gate's digest, so the reading of a past block must never change.
 
 use std::collections::BTreeMap;
@@ -13,8 +13,7 @@ use wire::{Amount, GateItem, Key, Redemption};
 
 use crate::cursor::ITEMS_PER_BLOCK;
 use crate::file::STRIDE_MAX;
-use crate::reserve::CHECKED_IN_A_ROUND;
-use crate::{Error, Reserve, Result, Token, Vault, parse_address};
+use crate::{Error, Result, Token, Vault, parse_address};
 
 /// How many items a block may have for what its transfers have past the greatest [`Amount`]. Each hundred
 /// take a report, and a block's items must stay under [`ITEMS_PER_BLOCK`].
@@ -33,7 +32,7 @@ pub(crate) struct Block {
 pub(crate) struct Log(BTreeMap<u64, Arc<Block>>);
 
 impl Log {
-    /// `None` while the follower is on its way back to that block, or to earlier ones that it depends on.
+    /// `None` while the follower is on its way back to that block.
     pub fn block(
         &mut self,
         (vault, node): (&Vault, &Node),
@@ -44,9 +43,7 @@ impl Log {
         if let Some(block) = self.0.get(&number).filter(|it| it.head == head) {
             return Ok(Some(block.clone()));
         }
-        let Some(block) = read((vault, node), follower, head)?.map(Arc::new) else {
-            return Ok(None);
-        };
+        let block = Arc::new(read(vault, node, head)?);
         if self.0.len() as u64 >= 2 * STRIDE_MAX {
             self.0.clear();
         }
@@ -123,16 +120,12 @@ fn unless_refused<T>(answer: Result<T>, refusal: &mut Option<String>) -> Result<
     }
 }
 
-fn read(
-    (vault, node): (&Vault, &Node),
-    follower: &mut Follower,
-    head: Head,
-) -> Result<Option<Block>> {
+fn read(vault: &Vault, node: &Node, head: Head) -> Result<Block> {
     let (number, float, mut refusal) = (head.number, vault.float_at(head.number), None);
     let may_have = |bytes: &[u8]| head.logs_bloom.contains_input(BloomInput::Raw(bytes));
     let topics = [vault.reserve, float].map(|it| it.into_word());
     if !vault.floats().any(|it| may_have(&it[..])) && !topics.iter().any(|it| may_have(&it[..])) {
-        return Ok(Some(Block { head, items: vec![], refusal }));
+        return Ok(Block { head, items: vec![], refusal });
     }
     let (executed, mut reader) = (node.executed(&head)?, Reader::new(vault, number));
     let mut logs = executed.iter().flat_map(|it| &it.logs);
@@ -141,21 +134,22 @@ fn read(
         reader.outgoing = unless_refused(outgoing, &mut refusal)?.flatten();
     }
     executed.iter().for_each(|it| reader.read(it));
-    if reader.partial_payments().next().is_some() {
-        follower.check(CHECKED_IN_A_ROUND)?;
-        if !follower.has_checked(number) {
-            return Ok(None);
-        }
-        let reserve = Reserve::after(follower, &head);
-        reader
-            .partial_payments()
-            .for_each(|(float, succeeded)| *succeeded = !reserve.distrusts(float));
+    let mut verdicts = BTreeMap::new();
+    for (float, succeeded) in reader.partial_payments() {
+        *succeeded = match verdicts.get(&float) {
+            Some(verdict) => *verdict,
+            None => {
+                let verdict = vault.logged_truly(node, float, (&head, &executed));
+                unless_refused(verdict, &mut refusal)?.unwrap_or(true)
+            }
+        };
+        verdicts.insert(float, *succeeded);
     }
     let items = reader.items(node, &head, &mut refusal)?;
     if items.len() as u64 >= ITEMS_PER_BLOCK {
         Err(chain::Error::BadAnswer(format!("block {number} has {} items", items.len())))?;
     }
-    Ok(Some(Block { head, items, refusal }))
+    Ok(Block { head, items, refusal })
 }
 
 impl<'a> Reader<'a> {

@@ -38,7 +38,7 @@ impl Vault {
         Ok(node.code_hash(it.0, at)? == it.1.deployed_hash(self.chain_id))
     }
 
-    fn check_reserves_origin(&self, node: &Node, reserve: &Reserve) -> Result<()> {
+    pub(crate) fn check_reserves_origin(&self, node: &Node, reserve: &Reserve) -> Result<()> {
         let deploys = |it: &Executed| {
             // The published constructor logs from its own address only.
             let granted = it.logs.iter().find(|it| it.address == self.reserve)?;
@@ -114,7 +114,7 @@ impl Vault {
         Err(unanswered("the transaction that deployed the float"))
     }
 
-    fn check_floats_origin(&self, node: &Node, float: Address, at: &Head) -> Result<()> {
+    pub(crate) fn check_floats_origin(&self, node: &Node, float: Address, at: &Head) -> Result<()> {
         let deploys = |it: &Executed| {
             let factory = it.to.filter(|_| self.deployed_by.contains(&it.hash))?;
             let create = createProxyWithNonceCall::abi_decode(&it.input).ok()?;

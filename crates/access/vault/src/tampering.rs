@@ -5,10 +5,13 @@
 //! *tampered with*, for good: its tokens count as lost, and it gets no refill and no payment to make.
 
 use alloy_sol_types::{SolCall, SolEvent, SolInterface};
-use chain::abi::Safe::{SafeModuleTransaction, SafeMultiSigTransaction, swapOwnerCall};
+use chain::abi::SAFE_GUARD_SLOT;
+use chain::abi::Safe::{
+    SafeModuleTransaction, SafeMultiSigTransaction, getStorageAtCall, masterCopyCall, swapOwnerCall,
+};
 use chain::abi::SafeOwners::SafeOwnersCalls;
 use chain::abi::Token::transferCall;
-use chain::{Address, B256, Filter, Log, Node};
+use chain::{Address, B256, Code, Executed, Filter, Head, Log, Node, U256};
 
 use crate::{Result, Vault};
 
@@ -49,6 +52,36 @@ pub(crate) fn describe(float: Address, block: u64) -> String {
 }
 
 impl Vault {
+    pub(crate) fn runs_published_code(
+        &self,
+        node: &Node,
+        float: Address,
+        at: &Head,
+    ) -> Result<bool> {
+        // The proxy itself answers this.
+        let singleton = node.try_read(float, masterCopyCall {}, at)?.unwrap_or_default();
+        Ok(self.has_code(node, at, (float, Code::SafeProxy))?
+            && self.has_code(node, at, (singleton, Code::Safe))?)
+    }
+
+    /// Whether `float` made just the calls that it logged in a block, with no other code running between.
+    /// That can be so although it was tampered with earlier, and a payment that was signed then runs truly.
+    pub(crate) fn logged_truly(
+        &self,
+        node: &Node,
+        float: Address,
+        (head, executed): (&Head, &[Executed]),
+    ) -> Result<bool> {
+        let mut logs = executed.iter().flat_map(|it| &it.logs).filter(|it| it.address == float);
+        if logs.any(|it| is_transaction(it) && !is_routine(self.reserve, it)) {
+            return Ok(false);
+        }
+        let before = node.head_with(head.parent_hash)?;
+        let guard = getStorageAtCall { slot: SAFE_GUARD_SLOT, count: U256::from(1) };
+        Ok(self.runs_published_code(node, float, &before)?
+            && node.read(float, guard, &before)?.iter().all(|it| *it == 0))
+    }
+
     /// The first block from `first` to `last` in which `float` was tampered with, by the node's index.
     pub(crate) fn search_for_tampering(
         &self,

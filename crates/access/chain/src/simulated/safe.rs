@@ -1,6 +1,6 @@
 //! A Safe that makes plain calls under its owners' ECDSA signatures, and its factory.
 
-use alloy_primitives::{Address, U256, keccak256};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, SolInterface, SolValue};
 
 use super::Simulated;
@@ -41,6 +41,7 @@ impl Run {
             SafeCalls::setup(_) => return None,
             SafeCalls::nonce(_) => safe.nonce.abi_encode(),
             SafeCalls::masterCopy(_) => safe.singleton.abi_encode(),
+            SafeCalls::getStorageAt(_) => Bytes::from([0; 32]).abi_encode(),
             SafeCalls::getOwners(_) => safe.owners.abi_encode(),
             SafeCalls::getThreshold(_) => U256::from(safe.threshold).abi_encode(),
             SafeCalls::getModulesPaginated(_) => {

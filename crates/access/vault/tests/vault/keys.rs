@@ -5,7 +5,7 @@ use chain::abi::AccessManager::{executeCall, grantRoleCall, scheduleCall};
 use chain::abi::Safe::{getOwnersCall, setupCall};
 use chain::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
 use chain::abi::Token::transferCall;
-use chain::{Address, Bytes, Call, Executed};
+use chain::{Address, B256, Bytes, Call, Executed};
 use tidewater_vault::{Reserve, Step, Token, Vault};
 use wire::{Action, Amount, AssetId, GateItem, GateReport, GateReserve, SecretKey};
 
@@ -211,6 +211,20 @@ fn operators_and_the_trustee_wait_in_public(chain: Chain) {
     assert_eq!(world.holds(address("heir")), usd(9));
 }
 
+/// The float's factory makes it. Returns its transaction too.
+pub fn float_with_a_fallback_handler(world: &World) -> (Address, B256) {
+    let node = &world.chain.node;
+    let block = node.receipt(world.vault.deployed_by[0]).unwrap().unwrap().block_number.to();
+    let Executed { to: factory, input, .. } =
+        node.executed(&node.head(block).unwrap()).unwrap().remove(0);
+    let mut create = createProxyWithNonceCall::abi_decode(&input).unwrap();
+    let setup = setupCall::abi_decode(&create.setup).unwrap();
+    create.setup = setupCall { fallbackHandler: address("founder"), ..setup }.abi_encode().into();
+    let made = world.chain.sender("founder").run(&Call::new(factory.unwrap(), &create)).unwrap();
+    let created = made.logs.iter().find_map(|it| ProxyCreation::decode_log_data(it).ok());
+    (created.unwrap().proxy, made.transaction_hash)
+}
+
 fn a_founder_or_operators_who_keep_a_way_in_get_no_deposit(chain: Chain) {
     let world = World::open(chain);
     let (node, sound) = (&world.chain.node, &world.vault);
@@ -218,22 +232,9 @@ fn a_founder_or_operators_who_keep_a_way_in_get_no_deposit(chain: Chain) {
         let refusal = vault.deposit(node, &world.gate(), (USD, usd(5)), account("ann"));
         refusal.unwrap_err().to_string()
     };
-    // The same factory makes a Safe with a fallback handler.
-    let block = node.receipt(sound.deployed_by[0]).unwrap().unwrap().block_number.to();
-    let Executed { to: factory, input, .. } =
-        node.executed(&node.head(block).unwrap()).unwrap().remove(0);
-    let mut create = createProxyWithNonceCall::abi_decode(&input).unwrap();
-    let setup = setupCall::abi_decode(&create.setup).unwrap();
-    create.setup = setupCall { fallbackHandler: address("founder"), ..setup }.abi_encode().into();
-    let made = world.chain.sender("founder").run(&Call::new(factory.unwrap(), &create)).unwrap();
-    let float =
-        made.logs.iter().find_map(|it| ProxyCreation::decode_log_data(it).ok()).unwrap().proxy;
+    let (float, made) = float_with_a_fallback_handler(&world);
     for unsound in [
-        Vault {
-            float,
-            deployed_by: vec![made.transaction_hash, sound.deployed_by[1]],
-            ..sound.clone()
-        },
+        Vault { float, deployed_by: vec![made, sound.deployed_by[1]], ..sound.clone() },
         Vault { deployed_by: sound.deployed_by[..1].to_vec(), ..sound.clone() },
         Vault { start: sound.start + 1, ..sound.clone() },
     ] {

@@ -1,19 +1,26 @@
 //! Thieves with four chain keys who tamper with the float, so that its logs hide what they take.
 
-use alloy_primitives::keccak256;
+use std::sync::Arc;
+
+use alloy_primitives::{hex, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
+use chain::abi::Safe::{getStorageAtCall, masterCopyCall};
+use chain::abi::TestToken::{logFeesCall, setHabitsCall};
 use chain::abi::Token::approveCall;
-use chain::{Address, Bytes, Call, Simulated, U256};
+use chain::{Address, Bytes, Call, Node, Simulated, Transport, U256};
+use serde_json::{Value, json};
+use tidewater_vault::LaterFloat;
 use wire::Amount;
 
 use crate::changes::{cover_and_refill, replace_float};
-use crate::keys::{from_reserve, reserve};
+use crate::keys::{apply, float_with_a_fallback_handler, from_reserve, reserve};
 use crate::world::*;
 
 on_both_chains! {
     a_diverted_withdrawal_is_refunded_and_the_float_gets_no_more,
     each_kind_of_tampering_stops_refills_and_payments,
     a_new_float_pays_what_a_tampered_one_was_not_given,
+    a_float_that_was_deployed_with_a_way_in_gets_no_refill,
 }
 
 /// Has the float run a stranger's code as its own. That leaves no trace but its log.
@@ -53,8 +60,7 @@ fn a_diverted_withdrawal_is_refunded_and_the_float_gets_no_more(chain: Chain) {
     };
     assert_lost(&world);
 
-    // Signers who remember nothing read it the same, although it is further back than they check at once.
-    world.chain.mine(300);
+    // Signers who remember nothing read it the same.
     world.restore(&backup);
     world.start_all();
     world.confirm_gate();
@@ -119,4 +125,63 @@ fn a_new_float_pays_what_a_tampered_one_was_not_given(chain: Chain) {
     world.settle();
     assert_eq!(world.holds(address("ann")), usd(WEALTH - 990));
     world.assert_exact();
+}
+
+fn a_float_that_was_deployed_with_a_way_in_gets_no_refill(chain: Chain) {
+    let mut world = World::open(chain);
+    world.deposit("ann", 1_000);
+    let (address, made) = float_with_a_fallback_handler(&world);
+    let since = world.chain.node.latest().unwrap().number + 5;
+    world.vault.later_floats.push(LaterFloat { address, since, handover: true });
+    world.vault.deployed_by.push(made);
+    apply(&world);
+    world.start_all();
+    world.chain.pass(7 * DAY);
+    world.settle();
+    assert_eq!(reserve(&world).requests().filter(|it| it.caller == address).count(), 1);
+    for _ in 0..3 {
+        world.chain.pass(DAY / 2);
+        world.settle();
+    }
+    assert_eq!(world.holds(address), Amount::ZERO);
+}
+
+/// A node on which one of the float's functions returns something else, as thieves can arrange.
+struct Altered(Node, [u8; 4], Vec<u8>);
+
+impl Transport for Altered {
+    fn exchange(&self, request: &Value) -> chain::Result<Value> {
+        let (Self(node, function, returned), params) = (self, &request["params"]);
+        let data = params[0]["data"].as_str().unwrap_or_default();
+        let result = match data.starts_with(&hex::encode_prefixed(function)) {
+            true => json!(hex::encode_prefixed(returned)),
+            false => node.ask(request["method"].as_str().unwrap(), params.clone())?,
+        };
+        Ok(json!({ "result": result }))
+    }
+}
+
+#[test]
+fn a_tampered_floats_payment_with_a_fee_counts_unless_other_code_could_have_logged_it() {
+    let stranger = address("thief").abi_encode();
+    let guard = (getStorageAtCall::SELECTOR, Bytes::from(stranger.clone()).abi_encode());
+    for altered in [None, Some((masterCopyCall::SELECTOR, stranger)), Some(guard)] {
+        let mut world = World::funded(Chain::simulated());
+        world.call_token("issuer", logFeesCall {});
+        world.call_token("issuer", setHabitsCall { feePercent: 10, returnsNothing: false });
+        world.withdraw("bob", 10);
+        world.withdraw("ann", 20);
+        world.report();
+        // That takes Bob's nonce, and Ann's signatures stay good.
+        tamper(&world);
+        assert_eq!(world.carry(), 1);
+        let free = usd(if altered.is_some() { 1_000 } else { 980 });
+        if let Some((function, returned)) = altered {
+            let node = Node::new(Arc::new(Altered(world.chain.node.clone(), function, returned)));
+            world.nodes[..5].fill(node);
+            world.start_all();
+        }
+        world.settle();
+        assert_eq!((world.free("ann"), world.holds(address("ann"))), (free, usd(WEALTH - 982)));
+    }
 }
