@@ -95,9 +95,9 @@ fn each_kind_of_tampering_stops_refills_and_payments(chain: Chain) {
         world.guard();
         assert_eq!(reserve(&world).requests().count(), 0);
 
-        // The gate has not heard of it yet, and gives this a slot.
+        // The gate has not heard of it yet, and gives these slots. The thieves have had the first one's nonce.
         world.chain.mine(Simulated::FINALITY + 1);
-        world.withdraw("bob", 10);
+        (0..2).for_each(|_| world.withdraw("bob", 10));
         world.refill();
         let [request, take] = from_reserve(&world, float, 100);
         world.steal(4, request).unwrap();
