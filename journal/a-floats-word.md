@@ -42,4 +42,4 @@ Thieves can still take what the float holds, with any refill that was ready when
 
 ## Tests
 
-Nine rules were taken out, one at a time. Each failed a story, one of them only after its story had a second withdrawal.
+Nine rules were taken out, one at a time. Each failed a story, one of them only after its story had been made stricter.

@@ -12,7 +12,7 @@ Guardians also pass no refill for a float whose deployment fails inspection, sin
 
 **Test.** `a_diverted_withdrawal_is_refunded_and_the_float_gets_no_more`, `each_kind_of_tampering_stops_refills_and_payments`, `a_new_float_pays_what_a_tampered_one_was_not_given` and `a_float_that_was_deployed_with_a_way_in_gets_no_refill`.
 
-**Script.** It ran on real processes, with helpers for starting a cluster that are not kept.
+**Script.** It ran on real processes, with helpers for starting a cluster that are not kept. Its first withdrawal is now refused as `reserve_short`. If the module is hidden just before that, the thieves get 450 once, the withdrawal stays owed, and both commands exit with 3.
 
 ```text
 """Thieves with four chain keys hide a module on the float in force, and leave its code alone. They front-run each withdrawal:

@@ -10,7 +10,7 @@ use chain::abi::Token::approveCall;
 use chain::{Address, Bytes, Call, Node, Simulated, Transport, U256};
 use serde_json::{Value, json};
 use tidewater_vault::LaterFloat;
-use wire::Amount;
+use wire::{Action, Amount};
 
 use crate::changes::{cover_and_refill, replace_float};
 use crate::keys::{apply, float_with_a_fallback_handler, from_reserve, reserve};
@@ -98,6 +98,14 @@ fn each_kind_of_tampering_stops_refills_and_payments(chain: Chain) {
         // The gate has not heard of it yet, and gives these slots. The thieves have had the first one's nonce.
         world.chain.mine(Simulated::FINALITY + 1);
         (0..2).for_each(|_| world.withdraw("bob", 10));
+        let (gate, now) = (world.gate(), world.home.now.stamp);
+        for seat in 0..5 {
+            let actions = world.signers[seat].as_mut().unwrap().round(&gate, now).actions;
+            for it in actions.into_iter().filter(|it| matches!(it, Action::Endorse { .. })) {
+                world.home.run(&signer_key(seat), it).unwrap();
+            }
+        }
+        assert_eq!(world.carry(), 1);
         world.refill();
         let [request, take] = from_reserve(&world, float, 100);
         world.steal(4, request).unwrap();
