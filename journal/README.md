@@ -57,6 +57,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Trying to break the vault](breaking-the-vault.md)
 - [Following the chain](following-the-chain.md)
 - [What is in force, and what is wanted](in-force-and-wanted.md)
+- [When a float's word counts](a-floats-word.md)
 - [Trying to break observers, feed servers and sessions](breaking-observers-feeds-and-sessions.md)
 - [Trying to break multiplexed feeds, final refusals and differences](breaking-feeds-refusals-and-differences.md)
 - [Many markets in one proposal](markets-in-batches.md)
