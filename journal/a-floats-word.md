@@ -24,7 +24,7 @@ Counting the float's tokens as lost needed no new alarm. The reserve is then sho
 | --- | --- |
 | Only stop refills | Thieves could leave the float full, and void each withdrawal by moving one raw unit |
 | Look only for delegatecalls and modules | A Safe refunds gas in any token to anyone. An empty call with the redemption's memo then diverts a payment on the published code. Reading the contract found this, and anvil confirmed it |
-| Ask for the whole amount from any float that was ever tampered with | This was built first. A payment that was already signed still runs truly, and with a fee it was refunded too. A signer also had to check every earlier block before it could report a fee |
+| Ask for the whole amount from any float that was ever tampered with | This was built first, in d384eec4. A payment that was already signed still runs truly, and with a fee it was refunded too. A signer also had to check every earlier block before it could report a fee |
 | Inspect the float's present state | Thieves can put it back between two looks, and a module that is in no list still works |
 | Let guardians compare each transaction with the gate's slots | A guardian that was down, or a restore, has lost those slots |
 | Call a token's address special | The list of tokens grows, and a past block's reading must not change |
