@@ -3,7 +3,7 @@
 use link::{CheckedProof, Link};
 use wire::{
     AttestedBatch, Block, Certificate, Downtime, Height, LogEntry, Refusal, Sifted, Span, Stamp,
-    Verified, Version,
+    Verified, Verifier, Version,
 };
 
 /// The costly part of a block's checking needs no state, so it can be done early and in parallel.
@@ -23,19 +23,28 @@ pub struct CheckedBlock {
 impl CheckedBlock {
     /// Checks `block`'s signatures and hashes its runs. `links` may be from any earlier block: a
     /// proof under keys that they do not have yet is checked when it is executed.
-    pub fn check(block: Block, links: &[Link]) -> Self {
+    pub fn check(mut block: Block, links: &[Link]) -> Self {
+        let commands = Sifted::new(std::mem::take(&mut block.commands), &block.attested);
+        Self::check_proofs(block, commands.check_rest(), links, &mut Verifier::default())
+    }
+
+    /// The same, for a block whose `commands` have been taken out and checked.
+    pub fn check_proofs(
+        block: Block,
+        commands: Vec<Result<Verified, Refusal>>,
+        links: &[Link],
+        verifier: &mut Verifier,
+    ) -> Self {
         let mut proofs: Vec<CheckedProof> = Vec::with_capacity(block.proofs.len());
         for proof in block.proofs {
             let source = proof.certificate.checkpoint.source;
             let keys = links.iter().find(|link| link.peer() == source).map(|it| it.inbox().keys());
-            let checked = match (keys, proofs.last()) {
-                (Some(keys), Some(earlier)) => CheckedProof::check_after(proof, keys, earlier),
-                (Some(keys), None) => CheckedProof::check(proof, keys),
-                (None, _) => CheckedProof::unchecked(proof),
+            let checked = match keys {
+                Some(keys) => CheckedProof::check_after(proof, keys, proofs.last(), verifier),
+                None => CheckedProof::unchecked(proof),
             };
             proofs.push(checked.hashed());
         }
-        let commands = Sifted::new(block.commands, &block.attested).check_rest();
         Self {
             version: block.version,
             stamp: block.stamp,

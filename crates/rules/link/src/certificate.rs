@@ -2,7 +2,7 @@
 
 use wire::{
     Attestation, Certificate, Checkpoint, KeySet, Proof, ProofFault, QUORUM, ReplicaId, Run,
-    SecretKey,
+    SecretKey, Verifier,
 };
 
 use crate::merkle::Cover;
@@ -24,17 +24,33 @@ pub fn certify(checkpoint: &Checkpoint, attestations: &[Attestation]) -> Option<
 
 /// Whether these are exactly three good signatures on `bytes`, by distinct members of `keys`.
 pub fn is_quorum(bytes: &[u8], attestations: &[Attestation], keys: &KeySet) -> bool {
+    is_quorum_with(bytes, attestations, keys, &mut Verifier::default())
+}
+
+fn is_quorum_with(
+    bytes: &[u8],
+    attestations: &[Attestation],
+    keys: &KeySet,
+    verifier: &mut Verifier,
+) -> bool {
     let shaped = attestations.len() == QUORUM
         && attestations.is_sorted_by(|first, second| first.replica < second.replica)
         && attestations.iter().all(|attestation| attestation.replica.index() < keys.0.len());
     let signatures =
         attestations.iter().map(|it| (keys.0[it.replica.index()], bytes, it.signature));
-    shaped && wire::all_verify(signatures)
+    shaped && verifier.all_verify(signatures)
 }
 
 pub(crate) fn require_quorum(certificate: &Certificate, keys: &KeySet) -> Result<(), ProofFault> {
-    let is_final =
-        is_quorum(&certificate.checkpoint.signing_bytes(), &certificate.attestations, keys);
+    require_quorum_with(certificate, keys, &mut Verifier::default())
+}
+
+fn require_quorum_with(
+    Certificate { checkpoint, attestations }: &Certificate,
+    keys: &KeySet,
+    verifier: &mut Verifier,
+) -> Result<(), ProofFault> {
+    let is_final = is_quorum_with(&checkpoint.signing_bytes(), attestations, keys, verifier);
     if is_final { Ok(()) } else { Err(ProofFault::NoQuorum) }
 }
 
@@ -52,16 +68,21 @@ pub struct CheckedProof {
 
 impl CheckedProof {
     pub fn check(proof: Proof, keys: &KeySet) -> Self {
-        let verdict = Some((*keys, require_quorum(&proof.certificate, keys)));
-        Self { proof, verdict, cover: None }
+        Self::check_after(proof, keys, None, &mut Verifier::default())
     }
 
     /// Like [`check`](Self::check), but free if `earlier` has the very same certificate.
-    pub fn check_after(proof: Proof, keys: &KeySet, earlier: &CheckedProof) -> Self {
-        if earlier.is_good_under(keys) && earlier.proof.certificate == proof.certificate {
-            return Self { proof, verdict: earlier.verdict, cover: None };
-        }
-        Self::check(proof, keys)
+    pub fn check_after(
+        proof: Proof,
+        keys: &KeySet,
+        earlier: Option<&CheckedProof>,
+        verifier: &mut Verifier,
+    ) -> Self {
+        let is_known = earlier
+            .is_some_and(|it| it.is_good_under(keys) && it.proof.certificate == proof.certificate);
+        let verdict =
+            if is_known { Ok(()) } else { require_quorum_with(&proof.certificate, keys, verifier) };
+        Self { proof, verdict: Some((*keys, verdict)), cover: None }
     }
 
     /// Leaves the signatures for the light client to check.

@@ -50,7 +50,49 @@ fn verifies(orders: &[(Key, Vec<u8>, Signature)]) -> bool {
     all_verify(orders.iter().map(|(key, bytes, signature)| (*key, &bytes[..], *signature)))
 }
 
-fn main() {
+/// An entry of orders that two replicas have attested, in batches of 80.
+fn attested_entry(keys: &[SecretKey]) -> LogEntry {
+    let signed = (0..).zip(keys).map(|(number, key)| order(key, number).sign(key));
+    let mut orders = Vec::from_iter(signed.map(Verified::checked_before));
+    for batch in orders.chunks_mut(80) {
+        let members = AttestedBatch::members_of(&*batch);
+        let signatures = [0, 1].map(|seat| {
+            let (replica, key) = (ReplicaId(seat), &keys[usize::from(seat)]);
+            Attester { replica, generation: 0, identity: key.public() }.sign(key, &members)
+        });
+        AttestedBatch { members, signatures }.attach(batch);
+    }
+    let Block { stamp, height, allowance, clock_offset, downtime, .. } = Block::default();
+    LogEntry::new(&Block::<Proof, _> {
+        version: Version::V6,
+        stamp,
+        height,
+        allowance,
+        clock_offset,
+        downtime,
+        handovers: vec![],
+        proofs: vec![],
+        commands: orders.iter().map(Verified::signed).collect(),
+        attested: AttestedBatch::covering(&orders),
+    })
+}
+
+fn follow(entry: &LogEntry) {
+    let (_, block) = LogEntry::read(entry.bytes.clone()).unwrap();
+    assert!(black_box(Sifted::new(block.commands, &block.attested)).unattested.is_empty());
+}
+
+fn time_blocks() {
+    let keys = Vec::from_iter((0..2_000).map(|it| SecretKey::from_phrase(&it.to_string())));
+    for size in [20, 240, 2_000] {
+        let (entry, count) = (attested_entry(&keys[..size]), 240_000 / size);
+        let rounds =
+            [(); ROUNDS].map(|()| time(count * size, || (0..count).for_each(|_| follow(&entry))));
+        report(&format!("attested blocks of {size}"), rounds);
+    }
+}
+
+fn time_signatures() {
     let keys = Vec::from_iter((0..TRADERS).map(|it| SecretKey::from_phrase(&it.to_string())));
     let zipf = WeightedIndex::new((1..=TRADERS).map(|rank| 1.0 / rank as f64)).unwrap();
     let mut signers = zipf.sample_iter(StdRng::seed_from_u64(1)).map(|rank| &keys[rank]);
@@ -64,7 +106,7 @@ fn main() {
 
     // Five seconds of a peak warm the cache of keys, and every round has traffic of its own.
     assert!(traffic(400_000).chunks(2_048).all(verifies));
-    for size in [3, 8, 96, 256, 2_048] {
+    for size in [3, 8, 24, 96, 256, 2_048] {
         let rounds: [_; ROUNDS] = std::array::from_fn(|_| {
             let orders = traffic(ORDERS);
             [zebra_verifies, verifies]
@@ -79,4 +121,12 @@ fn main() {
         time(keys.len(), || keys.iter().for_each(|key| _ = black_box(order(key, 0).sign(key))))
     });
     report("signing", rounds);
+}
+
+/// The argument `blocks` leaves out the rest.
+fn main() {
+    time_blocks();
+    if std::env::args().all(|it| it != "blocks") {
+        time_signatures();
+    }
 }

@@ -80,7 +80,10 @@ fn root(members: &[Hash]) -> Hash {
 impl AttestedBatch<Hash> {
     /// Whether two different replicas have signed each. A block's batches share their few keys, so
     /// together they cost little more than one.
-    fn are_signed<'a>(batches: impl IntoIterator<Item = &'a Self>) -> bool {
+    fn are_signed<'a>(
+        batches: impl IntoIterator<Item = &'a Self>,
+        verifier: &mut Verifier,
+    ) -> bool {
         let mut signed = vec![];
         for batch in batches {
             let ([(first, _), (second, _)], root) = (batch.signatures, root(&batch.members));
@@ -90,7 +93,7 @@ impl AttestedBatch<Hash> {
             signed
                 .extend(batch.signatures.map(|(by, it)| (by.identity, by.signing_bytes(root), it)));
         }
-        all_verify(signed.iter().map(|(key, bytes, it)| (*key, &bytes[..], *it)))
+        verifier.all_verify(signed.iter().map(|(key, bytes, it)| (*key, &bytes[..], *it)))
     }
 
     /// The members of the batch that these `good` commands make.
@@ -127,7 +130,12 @@ impl AttestedBatch {
     }
 
     fn is_worth_logging(&self) -> bool {
-        self.present().count() >= PRESENT_MIN.max(self.members.len() / PRESENT_SHARE_MIN)
+        self.present_count() >= PRESENT_MIN.max(self.members.len() / PRESENT_SHARE_MIN)
+    }
+
+    /// How many of its members are in the block.
+    pub fn present_count(&self) -> usize {
+        self.present().count()
     }
 
     /// Each member that is in the block: its index in the batch, and its place in the block.
@@ -162,6 +170,10 @@ pub struct Sifted {
 impl Sifted {
     /// A batch with any fault is ignored, so it can never cause a refusal.
     pub fn new(commands: Vec<Signed>, batches: &[AttestedBatch]) -> Self {
+        Self::with(commands, batches, &mut Verifier::default())
+    }
+
+    pub fn with(commands: Vec<Signed>, batches: &[AttestedBatch], verifier: &mut Verifier) -> Self {
         let mut is_listed = vec![false; commands.len()];
         for (_, place) in batches.iter().flat_map(AttestedBatch::present) {
             is_listed.get_mut(place).into_iter().for_each(|it| *it = true);
@@ -179,9 +191,10 @@ impl Sifted {
         let hashes = verdicts.iter().map(|it| it.as_ref().ok().map(Verified::attested_hash));
         let hashes = Vec::from_iter(hashes);
         let resolved = Vec::from_iter(batches.iter().map(|it| it.resolve(&hashes)));
-        let are_all_signed = AttestedBatch::are_signed(resolved.iter().flatten());
+        let are_all_signed = AttestedBatch::are_signed(resolved.iter().flatten(), verifier);
         for (logged, batch) in batches.iter().zip(resolved) {
-            let signed = batch.filter(|it| are_all_signed || AttestedBatch::are_signed([it]));
+            let signed =
+                batch.filter(|it| are_all_signed || AttestedBatch::are_signed([it], verifier));
             let Some(batch) = signed.map(Arc::new) else { continue };
             for (index, place) in logged.present() {
                 let command = verdicts[place].as_mut().expect("it has a hash");

@@ -64,6 +64,7 @@ mod timeline;
 pub mod v1;
 #[cfg(test)]
 mod vectors;
+mod verifier;
 mod version;
 mod view;
 
@@ -120,6 +121,7 @@ pub use sub_account::*;
 pub use text::ParseError;
 pub use time::*;
 pub use timeline::*;
+pub use verifier::*;
 pub use version::*;
 pub use view::*;
 

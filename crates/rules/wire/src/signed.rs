@@ -65,11 +65,18 @@ pub struct Verified {
 impl Verified {
     /// Checks the commands together, and one by one only if some signature among them is bad.
     pub fn check_all(commands: Vec<Signed>) -> Vec<Result<Verified, Refusal>> {
+        Self::check_all_with(commands, &mut Verifier::default())
+    }
+
+    pub fn check_all_with(
+        commands: Vec<Signed>,
+        verifier: &mut Verifier,
+    ) -> Vec<Result<Verified, Refusal>> {
         let sized: Vec<Result<_, Refusal>> = commands
             .into_iter()
             .map(|signed| signed.check_size().map(|()| (signed.command.signing_bytes(), signed)))
             .collect();
-        let all_good = all_verify(sized.iter().flatten().flat_map(signatures));
+        let all_good = verifier.all_verify(sized.iter().flatten().flat_map(signatures));
         let alone = sized.len() == 1;
         sized
             .into_iter()

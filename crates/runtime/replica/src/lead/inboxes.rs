@@ -104,10 +104,8 @@ impl Inboxes {
         }
         let (keys, last_good) = (*inbox.proposed.keys(), inbox.last_good.clone());
         Ok(Some(move || {
-            let checked = match &last_good {
-                Some(earlier) => CheckedProof::check_after(proof, &keys, earlier),
-                None => CheckedProof::check(proof, &keys),
-            };
+            let verifier = &mut wire::Verifier::default();
+            let checked = CheckedProof::check_after(proof, &keys, last_good.as_ref(), verifier);
             if checked.is_good_under(&keys) { checked.hashed() } else { checked }
         }))
     }

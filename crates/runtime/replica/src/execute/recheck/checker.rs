@@ -9,7 +9,7 @@ use futures::future::{self, BoxFuture, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
 use tokio::sync::{oneshot, watch};
-use wire::{Block, LogEntry, QUORUM, Refusal, Sifted, Signed, Verified};
+use wire::{AttestedBatch, Block, LogEntry, QUORUM, Refusal, Sifted, Signed, Verified, Verifier};
 
 use super::verdicts::Verdicts;
 use crate::Config;
@@ -43,11 +43,13 @@ pub struct Checking {
     first_job: Either<Ready<Partial>, BoxFuture<'static, Partial>>,
 }
 
-/// A block whose commands have been taken out, and sorted by whether their signatures are needed.
+/// An entry that is to be checked.
 struct Opened {
     entry: LogEntry,
-    block: Block,
-    commands: Sifted,
+    /// A check uses it up.
+    block: Option<Block>,
+    /// Whether this replica has found its commands good before.
+    is_known_good: bool,
 }
 
 /// A block that is checked, but for the signatures that other jobs have.
@@ -55,12 +57,14 @@ struct Partial {
     entry: LogEntry,
     block: CheckedBlock,
     other_jobs: Vec<Pending<Vec<(usize, Verdict)>>>,
+    /// How many commands' own signatures are checked, in all the jobs.
+    rechecks: usize,
 }
 
 impl Checking {
     /// The block's encoding, and the block. Call it only for one that has committed.
     pub async fn finish(self) -> (Bytes, CheckedBlock) {
-        let Partial { entry, mut block, other_jobs } = self.first_job.await;
+        let Partial { entry, mut block, other_jobs, .. } = self.first_job.await;
         for job in other_jobs {
             job.await.into_iter().for_each(|(place, verdict)| block.commands[place] = verdict);
         }
@@ -83,21 +87,19 @@ impl Checker {
 
     /// Takes a block that this replica checked as leader.
     pub fn adopt(self: &Arc<Self>, entry: LogEntry, block: CheckedBlock) -> Checking {
-        self.in_place(Partial { entry, block, other_jobs: vec![] })
+        self.in_place(Partial { entry, block, other_jobs: vec![], rechecks: 0 })
     }
 
     /// Starts on an entry that is new to this replica.
     pub fn start(self: &Arc<Self>, bytes: Bytes) -> Checking {
         if LogEntry::block_bytes(&bytes) > INLINE_BYTES_MAX {
-            return self.on_pool(|checker| checker.check(checker.open(bytes, false)));
+            return self.on_pool(|checker| checker.check_one(Opened::new(bytes, false)));
         }
-        let opened = self.open(bytes, false);
-        if opened.commands.unattested.len() + QUORUM * opened.block.proofs.len()
-            > INLINE_SIGNATURES_MAX
-        {
-            return self.on_pool(|checker| checker.check(opened));
+        let opened = Opened::new(bytes, false);
+        if opened.block.as_ref().map_or(0, signatures_expected) > INLINE_SIGNATURES_MAX {
+            return self.on_pool(|checker| checker.check_one(opened));
         }
-        self.in_place(self.check(opened))
+        self.in_place(self.check_one(opened))
     }
 
     /// Starts on committed entries, which this replica may have checked before it was restarted.
@@ -121,13 +123,14 @@ impl Checker {
 
     /// The results are sent together, so that they share a wake-up.
     fn replay_together(&self, entries: Vec<(Bytes, oneshot::Sender<Partial>)>) {
-        let checked = entries.into_iter().map(|(bytes, sender)| {
+        let open = |(bytes, sender): (Bytes, _)| {
             let is_known_good = self.verdicts.is_known_good(&bytes);
-            (self.check(self.open(bytes, is_known_good)), sender)
-        });
-        Vec::from_iter(checked)
-            .into_iter()
-            .for_each(|(partial, sender)| drop(sender.send(partial)));
+            (Opened::new(bytes, is_known_good), sender)
+        };
+        let (opened, senders): (Vec<_>, Vec<_>) = entries.into_iter().map(open).unzip();
+        for (partial, sender) in self.check_together(opened).into_iter().zip(senders) {
+            drop(sender.send(partial));
+        }
     }
 
     fn in_place(self: &Arc<Self>, partial: Partial) -> Checking {
@@ -140,37 +143,64 @@ impl Checker {
         Checking { checker: self.clone(), first_job }
     }
 
-    fn open(&self, bytes: Bytes, is_known_good: bool) -> Opened {
-        let (entry, mut block) = LogEntry::read(bytes)
-            .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"));
-        // A stored verdict may rest on attestations, so execution must see those again.
-        let mut commands = Sifted::new(std::mem::take(&mut block.commands), &block.attested);
-        if is_known_good {
-            for (place, signed) in commands.unattested.drain(..) {
-                commands.verdicts[place] = Ok(Verified::checked_before(signed));
-            }
-        }
-        Opened { entry, block, commands }
+    fn check_one(&self, opened: Opened) -> Partial {
+        self.check_together(vec![opened]).remove(0)
     }
 
-    /// Checks the proofs and one batch of signatures, and starts a job for each other batch.
-    fn check(&self, Opened { entry, block, commands }: Opened) -> Partial {
-        let Sifted { mut verdicts, mut unattested } = commands;
-        let count = unattested.len();
-        self.metrics.signature_rechecks.inc_by(count as u64);
-        let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
+    /// All that this job checks of the entries is one batch of signatures.
+    fn check_together(&self, mut entries: Vec<Opened>) -> Vec<Partial> {
+        let checked = Verifier::together(|verifier| {
+            Vec::from_iter(entries.iter_mut().map(|it| self.check(it, verifier)))
+        });
+        self.metrics.signature_rechecks.inc_by(checked.iter().map(|it| it.rechecks as u64).sum());
+        checked
+    }
+
+    /// Checks the proofs, the attestations and one batch of commands, and starts a job for each other batch.
+    fn check(&self, opened: &mut Opened, verifier: &mut Verifier) -> Partial {
+        let mut block = opened.block.take().unwrap_or_else(|| read(opened.entry.bytes.clone()).1);
+        // A stored verdict may rest on attestations, so execution must see those again.
+        let Sifted { mut verdicts, mut unattested } =
+            Sifted::with(std::mem::take(&mut block.commands), &block.attested, verifier);
+        if opened.is_known_good {
+            for (place, signed) in unattested.drain(..) {
+                verdicts[place] = Ok(Verified::checked_before(signed));
+            }
+        }
+        let rechecks = unattested.len();
+        let jobs = (rechecks / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
         let other_jobs = ((1..jobs).rev())
-            .map(|job| unattested.split_off(job * count / jobs))
-            .map(|batch| self.host.compute(|| check_signatures(batch)))
+            .map(|job| unattested.split_off(job * rechecks / jobs))
+            .map(|batch| self.host.compute(|| check_signatures(batch, &mut Verifier::default())))
             .collect();
-        check_signatures(unattested).into_iter().for_each(|(place, it)| verdicts[place] = it);
+        for (place, verdict) in check_signatures(unattested, verifier) {
+            verdicts[place] = verdict;
+        }
         let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
-        let block = CheckedBlock { commands: verdicts, ..CheckedBlock::check(block, &links) };
-        Partial { entry, block, other_jobs }
+        let block = CheckedBlock::check_proofs(block, verdicts, &links, verifier);
+        Partial { entry: opened.entry.clone(), block, other_jobs, rechecks }
     }
 }
 
-fn check_signatures(batch: Vec<(usize, Signed)>) -> Vec<(usize, Verdict)> {
+impl Opened {
+    fn new(bytes: Bytes, is_known_good: bool) -> Self {
+        let (entry, block) = read(bytes);
+        Self { entry, block: Some(block), is_known_good }
+    }
+}
+
+fn read(entry: Bytes) -> (LogEntry, Block) {
+    LogEntry::read(entry)
+        .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"))
+}
+
+/// Those of commands and proofs, if the attestations are good.
+fn signatures_expected(block: &Block) -> usize {
+    let attested = block.attested.iter().map(AttestedBatch::present_count).sum();
+    block.commands.len().saturating_sub(attested) + QUORUM * block.proofs.len()
+}
+
+fn check_signatures(batch: Vec<(usize, Signed)>, verifier: &mut Verifier) -> Vec<(usize, Verdict)> {
     let (places, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    places.into_iter().zip(Verified::check_all(commands)).collect()
+    places.into_iter().zip(Verified::check_all_with(commands, verifier)).collect()
 }
