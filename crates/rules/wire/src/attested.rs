@@ -74,7 +74,9 @@ pub fn require_holders(holders: &[ReplicaInfo], identities: &KeySet) -> Result<(
 }
 
 fn root(members: &[Hash]) -> Hash {
-    Hash::of(&[&encode(members)])
+    let mut bytes = Vec::with_capacity(size_of::<u32>() + size_of_val(members));
+    append(members, &mut bytes);
+    Hash::of(&[&bytes])
 }
 
 impl AttestedBatch<Hash> {
@@ -148,14 +150,14 @@ impl AttestedBatch {
 
     /// The batch as it was signed, unless it names a place that has no hash.
     fn resolve(&self, hashes: &[Option<Hash>]) -> Option<AttestedBatch<Hash>> {
-        let members = self.members.iter().map(|member| match *member {
-            Member::Present(place) => *hashes.get(place as usize)?,
-            Member::Absent(hash) => Some(hash),
-        });
-        Some(AttestedBatch {
-            members: members.collect::<Option<_>>()?,
-            signatures: self.signatures,
-        })
+        let mut members = Vec::with_capacity(self.members.len());
+        for member in &self.members {
+            members.push(match *member {
+                Member::Present(place) => (*hashes.get(place as usize)?)?,
+                Member::Absent(hash) => hash,
+            });
+        }
+        Some(AttestedBatch { members, signatures: self.signatures })
     }
 }
 
@@ -179,9 +181,12 @@ impl Sifted {
             is_listed.get_mut(place).into_iter().for_each(|it| *it = true);
         }
         let (mut verdicts, mut unattested) = (Vec::with_capacity(commands.len()), vec![]);
+        let mut bytes = vec![];
         for (place, signed) in commands.into_iter().enumerate() {
             if is_listed[place] && signed.may_be_attested() {
-                verdicts.push(Ok(Verified::checked_before(signed)));
+                bytes.clear();
+                signed.command.append_signing_bytes(&mut bytes);
+                verdicts.push(Ok(Verified::new(signed, &bytes)));
             } else {
                 verdicts.push(Err(Refusal::BadSignature));
                 unattested.push((place, signed));

@@ -38,7 +38,9 @@ pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)
     if items.len() <= 1 {
         return items.iter().all(|(key, message, signature)| key.verifies(message, signature));
     }
-    items.sort_unstable_by_key(|(key, ..)| *key);
+    items.sort_unstable_by_key(|(key, _, signature)| (*key, *signature));
+    // Neighbouring blocks repeat certificates and attestations.
+    items.dedup();
     weighted_sum(&items).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 

@@ -11,6 +11,7 @@ pub const GRANTS_MAX: usize = 1_000;
 pub const DEADLINE_MAX: Span = Span::seconds(60);
 /// The same for an operator command, whose signatures are collected from several people.
 pub const OPERATOR_DEADLINE_MAX: Span = Span::hours(7 * 24);
+const SIGNING_TAG: &[u8] = b"tidewater/command/1\0";
 
 /// One request to one ledger. It runs at most once, and never after its deadline.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -189,7 +190,12 @@ enum OutcomeInJson {
 impl Command {
     /// The bytes that the signer and any cosigners sign.
     pub fn signing_bytes(&self) -> Vec<u8> {
-        encode_tagged(b"tidewater/command/1\0", self)
+        encode_tagged(SIGNING_TAG, self)
+    }
+
+    pub(crate) fn append_signing_bytes(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(SIGNING_TAG);
+        append(self, out);
     }
 
     /// Signs the command. `key` must be the secret of `self.signer`.

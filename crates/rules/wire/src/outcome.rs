@@ -24,6 +24,7 @@ impl Command {
 
 impl CommandId {
     /// The hash of the signer and the request id, which names the request.
+    #[inline]
     pub fn request_hash(&self) -> Hash {
         Hash::of(&[&self.signer.0, &self.request.0])
     }

@@ -3,6 +3,9 @@
 use crate::derives::*;
 use crate::*;
 
+/// Enough for a single order.
+const USUAL_SIGNING_BYTES: usize = 192;
+
 /// A command with its signer's signature and, for an operator command, those of other operators.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -37,6 +40,10 @@ impl Signed {
         [(self.command.signer, self.signature)].into_iter().chain(cosigners)
     }
 
+    fn signatures<'a>(&self, bytes: &'a [u8]) -> impl Iterator<Item = (Key, &'a [u8], Signature)> {
+        self.signers().map(move |(key, signature)| (key, bytes, signature))
+    }
+
     /// How many of `keys` claim to have signed.
     pub fn signers_among(&self, keys: &KeySet) -> usize {
         keys.0.iter().filter(|key| self.signers().any(|(by, _)| by == **key)).count()
@@ -51,7 +58,7 @@ impl Signed {
     }
 }
 
-/// A command within the size limits that its signers are known to have sent. Only this module makes one.
+/// A command within the size limits that its signers are known to have sent. Only this crate makes one.
 ///
 /// That may rest on two replicas' word, so a ledger first calls [`require_genuine`](Self::require_genuine).
 #[derive(Clone, Debug)]
@@ -72,23 +79,30 @@ impl Verified {
         commands: Vec<Signed>,
         verifier: &mut Verifier,
     ) -> Vec<Result<Verified, Refusal>> {
-        let sized: Vec<Result<_, Refusal>> = commands
-            .into_iter()
-            .map(|signed| signed.check_size().map(|()| (signed.command.signing_bytes(), signed)))
-            .collect();
-        let all_good = verifier.all_verify(sized.iter().flatten().flat_map(signatures));
-        let alone = sized.len() == 1;
-        sized
-            .into_iter()
-            .map(|item| {
-                let item = item?;
-                if !all_good && (alone || !all_verify(signatures(&item))) {
-                    return Err(Refusal::BadSignature);
+        let mut bytes = Vec::with_capacity(USUAL_SIGNING_BYTES * commands.len());
+        let encode = |signed: &Signed| {
+            let start = bytes.len();
+            signed.check_size()?;
+            signed.command.append_signing_bytes(&mut bytes);
+            Ok(start..bytes.len())
+        };
+        let spans: Vec<Result<_, Refusal>> = commands.iter().map(encode).collect();
+        let sized =
+            commands.iter().zip(&spans).filter_map(|(it, at)| Some((it, at.as_ref().ok()?)));
+        let all_good =
+            verifier.all_verify(sized.flat_map(|(it, at)| it.signatures(&bytes[at.clone()])));
+        let alone = commands.len() == 1;
+        let mut verdicts = Vec::with_capacity(commands.len());
+        for (signed, span) in commands.into_iter().zip(spans) {
+            match span.map(|at| &bytes[at]) {
+                Ok(bytes) if all_good || !alone && all_verify(signed.signatures(bytes)) => {
+                    verdicts.push(Ok(Self::new(signed, bytes)));
                 }
-                let (bytes, signed) = item;
-                Ok(Self::new(signed, &bytes))
-            })
-            .collect()
+                Ok(_) => verdicts.push(Err(Refusal::BadSignature)),
+                Err(refusal) => verdicts.push(Err(refusal)),
+            }
+        }
+        verdicts
     }
 
     pub fn check(signed: Signed) -> Result<Verified, Refusal> {
@@ -101,7 +115,9 @@ impl Verified {
         Self::new(signed, &bytes)
     }
 
-    fn new(signed: Signed, signing_bytes: &[u8]) -> Self {
+    // Inlined, it spares two copies of the command.
+    #[inline(always)]
+    pub(crate) fn new(signed: Signed, signing_bytes: &[u8]) -> Self {
         let Command { signer, request, deadline, .. } = signed.command;
         let id = CommandId { signer, request, deadline, digest: Hash::of(&[signing_bytes]) };
         Self { digest: id.digest, request: id.request_hash(), signed, membership: None }
@@ -128,10 +144,4 @@ impl Verified {
     pub fn request(&self) -> Hash {
         self.request
     }
-}
-
-fn signatures(
-    (bytes, signed): &(Vec<u8>, Signed),
-) -> impl Iterator<Item = (Key, &[u8], Signature)> {
-    signed.signers().map(|(key, signature)| (key, bytes.as_slice(), signature))
 }
