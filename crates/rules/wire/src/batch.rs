@@ -181,6 +181,15 @@ mod tests {
     }
 
     #[test]
+    fn a_good_signature_does_not_stand_for_its_copy_on_another_message_or_key() {
+        let good @ (key, message, signature) = honest(0);
+        assert!(all_verify([good, good]));
+        for copy in [(key, &b"other"[..], signature), (honest(1).0, message, signature)] {
+            assert!(!all_verify([good, copy]) && !all_verify([copy, good]));
+        }
+    }
+
+    #[test]
     fn one_bad_signature_spoils_a_batch_of_any_size() {
         for size in [0, 1, 2, 3, 50, 94, 300] {
             let batch = Vec::from_iter((0..size).map(|number| honest(number % 100)));

@@ -9,7 +9,8 @@ use wire::stream::{Consistency, Request, Response};
 use wire::*;
 
 use crate::group::Group;
-use crate::notebook::{add, counter};
+use crate::links::{pair, proofs};
+use crate::notebook::{RECEIVED, add, counter, send_urgent};
 use crate::{HOME, VENUE, alice, pass, until};
 
 pub const RECHECKS: &str = "signature_rechecks_total";
@@ -128,9 +129,17 @@ impl Liar {
     }
 
     pub async fn log_attested(&self, commands: &[Signed], attested: Vec<AttestedBatch>) {
+        self.log_parts(commands, attested, vec![]).await;
+    }
+
+    async fn log_parts(
+        &self,
+        commands: &[Signed],
+        attested: Vec<AttestedBatch>,
+        proofs: Vec<Proof>,
+    ) {
         let BlockInfo { stamp, height, .. } = self.last;
-        let Block { version, allowance, clock_offset, downtime, handovers, proofs, .. } =
-            Block::default();
+        let Block { version, allowance, clock_offset, downtime, handovers, .. } = Block::default();
         let commands = commands.iter().collect();
         let block = Block {
             version,
@@ -187,6 +196,49 @@ async fn a_lying_leader_forges_nothing_and_every_follower_reports_it() {
     liar.log(&[changed, badly_signed(good.clone()), good]).await;
     assert_counters(&group, &liar.honest, &[11; 4]).await;
     assert_eq!(metrics(&group, &liar.honest, FORGED).await, [2; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forged_certificate_or_command_fails_alone_though_a_block_is_checked_as_one_batch() {
+    let (mut venue, home) = pair().await;
+    home.run(&alice(), send_urgent(3)).await;
+    pass(1_000).await;
+    let [proof] = proofs(&home, VENUE, 0, 4).await.try_into().unwrap();
+    let mut unsigned = proof.clone();
+    let [first, second, _] = &mut unsigned.certificate.attestations[..] else {
+        panic!("not three")
+    };
+    first.signature = second.signature;
+    let (good, mut changed) = (adding(&venue, 1).await, adding(&venue, 10).await);
+    changed.command.action = add(alice().public(), 99);
+
+    let liar = Liar::take_over(&mut venue).await;
+    for (command, proof, received) in [(good, unsigned, 0), (changed, proof, 3)] {
+        liar.log_parts(&[command], vec![], vec![proof]).await;
+        assert_counters(&venue, &liar.honest, &[1; 4]).await;
+        for seat in liar.honest {
+            assert_eq!(
+                venue.read(seat, RECEIVED, Consistency::Committed).await,
+                Ok(counter(received))
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_is_refused_whichever_job_of_a_long_block_has_it() {
+    for forged_at in [0, 150, 299] {
+        let mut group = group_that_knows_alice().await;
+        let mut commands = join_all((0..300).map(|_| adding(&group, 1))).await;
+        commands[forged_at].command.action = add(alice().public(), 1_000);
+        let liar = Liar::take_over(&mut group).await;
+        let before = metrics(&group, &liar.honest, RECHECKS).await;
+        liar.log(&commands).await;
+        assert_counters(&group, &liar.honest, &[300; 4]).await;
+        assert_eq!(metrics(&group, &liar.honest, FORGED).await, [1; 4]);
+        let once_each = Vec::from_iter(before.iter().map(|it| it + 300));
+        assert_eq!(metrics(&group, &liar.honest, RECHECKS).await, once_each);
+    }
 }
 
 #[tokio::test(start_paused = true)]

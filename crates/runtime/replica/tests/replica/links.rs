@@ -34,7 +34,7 @@ async fn has_received(group: &Group, total: u64) {
 
 /// The proofs of a lane's first `count` messages, from a follower. An urgent lane begins with the
 /// sender's version, which the rules do not receive.
-async fn proofs(source: &Group, destination: LedgerId, lane: u8, count: u64) -> Vec<Proof> {
+pub async fn proofs(source: &Group, destination: LedgerId, lane: u8, count: u64) -> Vec<Proof> {
     let [_, follower, ..] = source.ranks().await;
     let request = Request::Proofs { destination, lane, from: Cursor::default() };
     let (mut stream, mut proofs) = (source.subscribe(follower, request).await, Vec::<Proof>::new());
