@@ -39,13 +39,14 @@ const SPARE_ONE_IN: usize = 4;
 /// Another batch starts only if this much waits for each that is running: 32 single orders. So the
 /// more processors the checks take, the larger and cheaper their batches are.
 const BATCH_BYTES_MIN: usize = 7 << 10;
-/// An attestation costs the five replicas as much as checking 20 trades. So batches are this many
-/// microseconds apart, unless this many commands wait.
-const BATCH_GAP: u64 = 1_000;
-const BATCH_COMMANDS_ENOUGH: usize = 128;
-/// While two full batches wait for blocks, the next is in no hurry. It gathers for this long, or until it
-/// is full, which makes its checks about a sixth cheaper just when processors are short.
-const UNHURRIED_BATCH_GAP: u64 = 3_000;
+/// An attestation costs the five replicas as much as checking 20 trades. So batches are at least this
+/// many microseconds apart, unless a full one waits.
+const BATCH_GAP_MIN: u64 = 1_000;
+/// After a batch of trades, the next gathers for this long for each. So from 50,000 a second, when checks
+/// take most of a processor, batches grow until they are full. That makes a check a fifth cheaper.
+const BATCH_GAP_PER_TRADE: u64 = 20;
+/// While two full batches wait for blocks, the next is in no hurry, and gathers for this long at any rate.
+const BATCH_GAP_MAX: u64 = 3_000;
 /// About 20 commands, which take less than a commit to check.
 const IN_PLACE_BYTES_MAX: usize = 4 << 10;
 /// A collateral ledger's blocks are three times as far apart, and none of its commands is attested.
@@ -333,12 +334,13 @@ impl Pipeline {
             && self.batches.len() < self.batches_max
         {
             let Some(commands) = self.next_batch(node) else { continue };
-            let gap = if self.is_unhurried() { UNHURRIED_BATCH_GAP } else { BATCH_GAP };
-            self.gathers_until = Some(now + gap);
+            let is_trade = |it: &&Signed| matches!(it.command.action, Action::Trade { .. });
+            let trades = commands.iter().map(|it| &**it).filter(is_trade).count() as u64;
+            let gap =
+                if self.is_unhurried() { BATCH_GAP_MAX } else { trades * BATCH_GAP_PER_TRADE };
+            self.gathers_until = Some(now + gap.clamp(BATCH_GAP_MIN, BATCH_GAP_MAX));
             // On a machine that is short of processors, new orders wait for the work already taken on.
-            let has_orders =
-                commands.iter().any(|it| matches!(it.command.action, Action::Trade { .. }));
-            let priority = if has_orders { Priority::Low } else { Priority::Normal };
+            let priority = if trades > 0 { Priority::Low } else { Priority::Normal };
             let own = node.clone();
             self.batches.push_back(node.host.compute_at(priority, move || {
                 let asked = Asked::send(&own, commands.iter().map(|it| &**it));
@@ -356,8 +358,7 @@ impl Pipeline {
 
     fn has_gathered_enough(&self) -> bool {
         let bytes = self.unchecked.bytes();
-        let enough = if self.is_unhurried() { BATCH_COMMANDS_MAX } else { BATCH_COMMANDS_ENOUGH };
-        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= enough;
+        let is_due = self.gathers_until.is_none() || self.unchecked.len() >= BATCH_COMMANDS_MAX;
         bytes >= BATCH_BYTES_MAX || is_due && bytes >= self.batches.len() * BATCH_BYTES_MIN
     }
 
@@ -374,7 +375,7 @@ impl Pipeline {
         let began = node.now();
         let (mut commands, mut oldest, mut count, mut bytes) = (vec![], began, 0, 0);
         // A batch that only topped up the queue would often be too small to attest.
-        let least = if self.ready.takes_turns() { 0 } else { BATCH_COMMANDS_ENOUGH };
+        let least = if self.ready.takes_turns() { 0 } else { BATCH_COMMANDS_MAX };
         while count < BATCH_COMMANDS_MAX
             && bytes < BATCH_BYTES_MAX
             && let wanted = self.wanted()

@@ -137,6 +137,26 @@ async fn trades_that_queue_and_take_turns_are_seldom_checked_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn batches_are_full_only_at_a_high_rate() {
+    for (each_millisecond, sizes) in [(20, 20..=40), (80, 200..=256)] {
+        let group = venue().await;
+        let connection = group.connect(group.leader().await).await;
+        let (commands, mut calls) = (trades(&group, 40 * each_millisecond).await, vec![]);
+        let mut ticks = tokio::time::interval(Duration::from_millis(1));
+        for commands in commands.chunks(each_millisecond) {
+            ticks.tick().await;
+            let submit = |it: &Signed| tokio::spawn(connection.call(&Request::Submit(it.clone())));
+            calls.extend(commands.iter().map(submit));
+        }
+        assert!(join_all(calls).await.into_iter().all(|it| has_run(&it.unwrap())));
+        let batches = group.records().await.into_iter().flat_map(|it| it.block.attested);
+        let mut found = Vec::from_iter(batches.map(|it| it.members.len()));
+        found.sort();
+        assert!(sizes.contains(&found[found.len() / 2]), "{each_millisecond}: {found:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn bad_signatures_and_other_commands_are_left_out_of_a_batch() {
     let group = venue().await;
     let mut commands = trades(&group, BURST).await;
