@@ -159,12 +159,12 @@ pub trait StateMachine: Send + Sync + 'static {
         Box::pin(async { Ok(()) })
     }
 
-    /// Asked for once: something to call with each block as it enters this replica's log, so that
-    /// checking it overlaps its commit. Such a block may never commit, and `apply` may bring
+    /// Asked for once: something to call with the blocks of each append to this replica's log, so that
+    /// checking them overlaps their commit. Such a block may never commit, and `apply` may bring
     /// blocks that were not previewed. A position always names the same block. At a start it is
     /// called with the last block that the log already has.
     fn preview(&self) -> Preview {
-        Box::new(|_, _| ())
+        Box::new(|_| ())
     }
 }
 
@@ -178,7 +178,7 @@ pub enum Disowned {
 }
 
 /// See [`StateMachine::preview`]. It must return at once.
-pub type Preview = Box<dyn Fn(Position, &Bytes) + Send + Sync>;
+pub type Preview = Box<dyn Fn(&[(Position, Bytes)]) + Send + Sync>;
 
 /// See [`StateMachine::checker`]. It may block.
 pub type Checker = fn(Saved) -> bool;

@@ -40,7 +40,7 @@ impl Log {
             if let Some(Entry { log_id, payload: EntryPayload::Normal(block) }) =
                 self.read(index..index + 1, u64::MAX).await?.pop()
             {
-                (self.preview)(log_id.into(), &block.bytes());
+                (self.preview)(&[(log_id.into(), block.bytes())]);
                 break;
             }
         }
@@ -116,7 +116,7 @@ impl RaftLogStorage<Types> for Log {
             synced.io_completed(result.map_err(Into::into));
         });
         // The write has begun, so the time that this takes overlaps the sync.
-        blocks.iter().for_each(|(position, block)| (self.preview)(*position, block));
+        (self.preview)(&blocks);
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use crate::Config;
 use crate::execute::Head;
 use crate::metrics::Metrics;
 
-/// An entry up to this long is decoded in place, which takes less than waking a thread.
+/// Entries up to this long in all are decoded in place, which takes less than waking a thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
 /// This many signatures are checked there too. A replica with such short entries has little else to do while its
 /// log is being synced.
@@ -25,8 +25,10 @@ const INLINE_SIGNATURES_MAX: usize = 48;
 const BATCH_COMMANDS_MIN: usize = 96;
 /// The most jobs for one block.
 const JOBS_MAX: usize = 6;
-/// Entries that have committed already share a job until they have this many bytes.
-const SHARED_JOB_BYTES: usize = 128 << 10;
+/// Entries that have committed already share a job, and so one batch, until they have this many bytes.
+const REPLAY_JOB_BYTES: usize = 128 << 10;
+/// The same for new entries, the first of which may soon be needed.
+const EARLY_JOB_BYTES: usize = 32 << 10;
 
 type Verdict = Result<Verified, Refusal>;
 
@@ -43,13 +45,12 @@ pub struct Checking {
     first_job: Either<Ready<Partial>, BoxFuture<'static, Partial>>,
 }
 
-/// An entry that is to be checked.
-struct Opened {
-    entry: LogEntry,
-    /// A check uses it up.
-    block: Option<Block>,
-    /// Whether this replica has found its commands good before.
-    is_known_good: bool,
+struct Unchecked {
+    bytes: Bytes,
+    /// If it has been decoded already. A check uses that up.
+    decoded: Option<(LogEntry, Block)>,
+    /// Whether this replica may have checked it before it was restarted.
+    is_replayed: bool,
 }
 
 /// A block that is checked, but for the signatures that other jobs have.
@@ -90,65 +91,57 @@ impl Checker {
         self.in_place(Partial { entry, block, other_jobs: vec![], rechecks: 0 })
     }
 
-    /// Starts on an entry that is new to this replica.
-    pub fn start(self: &Arc<Self>, bytes: Bytes) -> Checking {
-        if LogEntry::block_bytes(&bytes) > INLINE_BYTES_MAX {
-            return self.on_pool(|checker| checker.check_one(Opened::new(bytes, false)));
+    /// Starts on entries that are new to this replica.
+    pub fn start(self: &Arc<Self>, entries: Vec<Bytes>) -> Vec<Checking> {
+        let is_short =
+            entries.iter().map(|it| LogEntry::block_bytes(it)).sum::<usize>() <= INLINE_BYTES_MAX;
+        let entries = Vec::from_iter(entries.into_iter().map(|bytes| Unchecked {
+            decoded: is_short.then(|| read(&bytes)),
+            bytes,
+            is_replayed: false,
+        }));
+        let signatures = entries.iter().flat_map(|it| &it.decoded).map(|it| signatures_in(&it.1));
+        if !is_short || signatures.sum::<usize>() > INLINE_SIGNATURES_MAX {
+            return self.on_pool(entries, EARLY_JOB_BYTES);
         }
-        let opened = Opened::new(bytes, false);
-        if opened.block.as_ref().map_or(0, signatures_expected) > INLINE_SIGNATURES_MAX {
-            return self.on_pool(|checker| checker.check_one(opened));
-        }
-        self.in_place(self.check_one(opened))
+        self.check_together(entries).into_iter().map(|it| self.in_place(it)).collect()
     }
 
     /// Starts on committed entries, which this replica may have checked before it was restarted.
     pub fn replay(self: &Arc<Self>, entries: Vec<Bytes>) -> Vec<Checking> {
-        let (mut checks, mut job, mut job_bytes) = (vec![], vec![], 0);
-        let mut entries = entries.into_iter().peekable();
-        while let Some(bytes) = entries.next() {
-            let (sender, partial) = oneshot::channel();
-            let partial = partial.map(|it| it.expect("a worker thread panicked")).boxed();
-            checks.push(Checking { checker: self.clone(), first_job: Either::Right(partial) });
-            job_bytes += LogEntry::block_bytes(&bytes);
-            job.push((bytes, sender));
-            if job_bytes >= SHARED_JOB_BYTES || entries.peek().is_none() {
-                let (checker, job) = (self.clone(), std::mem::take(&mut job));
-                drop(self.host.compute(move || checker.replay_together(job)));
-                job_bytes = 0;
-            }
-        }
-        checks
-    }
-
-    /// The results are sent together, so that they share a wake-up.
-    fn replay_together(&self, entries: Vec<(Bytes, oneshot::Sender<Partial>)>) {
-        let open = |(bytes, sender): (Bytes, _)| {
-            let is_known_good = self.verdicts.is_known_good(&bytes);
-            (Opened::new(bytes, is_known_good), sender)
-        };
-        let (opened, senders): (Vec<_>, Vec<_>) = entries.into_iter().map(open).unzip();
-        for (partial, sender) in self.check_together(opened).into_iter().zip(senders) {
-            drop(sender.send(partial));
-        }
+        let replayed = |bytes| Unchecked { bytes, decoded: None, is_replayed: true };
+        self.on_pool(entries.into_iter().map(replayed).collect(), REPLAY_JOB_BYTES)
     }
 
     fn in_place(self: &Arc<Self>, partial: Partial) -> Checking {
         Checking { checker: self.clone(), first_job: Either::Left(future::ready(partial)) }
     }
 
-    fn on_pool(self: &Arc<Self>, job: impl FnOnce(&Self) -> Partial + Send + 'static) -> Checking {
-        let checker = self.clone();
-        let first_job = Either::Right(self.host.compute(move || job(&checker)).boxed());
-        Checking { checker: self.clone(), first_job }
-    }
-
-    fn check_one(&self, opened: Opened) -> Partial {
-        self.check_together(vec![opened]).remove(0)
+    /// A job ends with the entry that gives it `job_bytes`. Its results are sent together, to share a wake-up.
+    fn on_pool(self: &Arc<Self>, entries: Vec<Unchecked>, job_bytes: usize) -> Vec<Checking> {
+        let (mut checks, mut job, mut bytes) =
+            (vec![], <(Vec<_>, Vec<oneshot::Sender<_>>)>::default(), 0);
+        let mut entries = entries.into_iter().peekable();
+        while let Some(entry) = entries.next() {
+            let (sender, partial) = oneshot::channel();
+            let partial = partial.map(|it| it.expect("a worker thread panicked")).boxed();
+            checks.push(Checking { checker: self.clone(), first_job: Either::Right(partial) });
+            bytes += LogEntry::block_bytes(&entry.bytes);
+            job.extend([(entry, sender)]);
+            if bytes >= job_bytes || entries.peek().is_none() {
+                let (checker, (entries, senders)) = (self.clone(), std::mem::take(&mut job));
+                drop(self.host.compute(move || {
+                    let checked = checker.check_together(entries).into_iter().zip(senders);
+                    checked.for_each(|(partial, sender)| drop(sender.send(partial)));
+                }));
+                bytes = 0;
+            }
+        }
+        checks
     }
 
     /// All that this job checks of the entries is one batch of signatures.
-    fn check_together(&self, mut entries: Vec<Opened>) -> Vec<Partial> {
+    fn check_together(&self, mut entries: Vec<Unchecked>) -> Vec<Partial> {
         let checked = Verifier::together(|verifier| {
             Vec::from_iter(entries.iter_mut().map(|it| self.check(it, verifier)))
         });
@@ -157,12 +150,12 @@ impl Checker {
     }
 
     /// Checks the proofs, the attestations and one batch of commands, and starts a job for each other batch.
-    fn check(&self, opened: &mut Opened, verifier: &mut Verifier) -> Partial {
-        let mut block = opened.block.take().unwrap_or_else(|| read(opened.entry.bytes.clone()).1);
+    fn check(&self, unchecked: &mut Unchecked, verifier: &mut Verifier) -> Partial {
+        let (entry, mut block) = unchecked.decoded.take().unwrap_or_else(|| read(&unchecked.bytes));
         // A stored verdict may rest on attestations, so execution must see those again.
         let Sifted { mut verdicts, mut unattested } =
             Sifted::with(std::mem::take(&mut block.commands), &block.attested, verifier);
-        if opened.is_known_good {
+        if unchecked.is_replayed && self.verdicts.is_known_good(&entry.bytes) {
             for (place, signed) in unattested.drain(..) {
                 verdicts[place] = Ok(Verified::checked_before(signed));
             }
@@ -178,24 +171,17 @@ impl Checker {
         }
         let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
         let block = CheckedBlock::check_proofs(block, verdicts, &links, verifier);
-        Partial { entry: opened.entry.clone(), block, other_jobs, rechecks }
+        Partial { entry, block, other_jobs, rechecks }
     }
 }
 
-impl Opened {
-    fn new(bytes: Bytes, is_known_good: bool) -> Self {
-        let (entry, block) = read(bytes);
-        Self { entry, block: Some(block), is_known_good }
-    }
-}
-
-fn read(entry: Bytes) -> (LogEntry, Block) {
-    LogEntry::read(entry)
+fn read(entry: &Bytes) -> (LogEntry, Block) {
+    LogEntry::read(entry.clone())
         .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"))
 }
 
 /// Those of commands and proofs, if the attestations are good.
-fn signatures_expected(block: &Block) -> usize {
+fn signatures_in(block: &Block) -> usize {
     let attested = block.attested.iter().map(AttestedBatch::present_count).sum();
     block.commands.len().saturating_sub(attested) + QUORUM * block.proofs.len()
 }

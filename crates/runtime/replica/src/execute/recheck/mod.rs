@@ -83,25 +83,30 @@ impl Rechecks {
         self.early.lock().own.clear();
     }
 
-    /// Starts on a block that has entered the log.
-    pub fn preview(&self, position: Position, bytes: &Bytes) {
-        if self.early.lock().started_bytes > EARLY_BYTES_MAX {
-            return;
-        }
-        let checking = self.take_own(bytes).unwrap_or_else(|| self.checker.start(bytes.clone()));
+    /// Starts on blocks that have entered the log together.
+    pub fn preview(&self, blocks: &[(Position, Bytes)]) {
+        let mut bytes_ahead = self.early.lock().started_bytes;
+        let is_near = |(_, bytes): &&(Position, Bytes)| {
+            let before = bytes_ahead;
+            bytes_ahead += LogEntry::block_bytes(bytes);
+            before <= EARLY_BYTES_MAX
+        };
+        let blocks = &blocks[..blocks.iter().take_while(is_near).count()];
+        let own = blocks.iter().map(|(_, bytes)| (bytes, self.take_own(bytes)));
+        let checks = with_missing(own.collect(), |entries| self.checker.start(entries));
         let mut early = self.early.lock();
-        let length = LogEntry::block_bytes(bytes);
-        let replaced = early.started.insert(position.index, (position, length, checking));
-        early.started_bytes += length;
-        early.started_bytes -= replaced.map_or(0, |(_, length, _)| length);
+        for ((position, bytes), checking) in blocks.iter().zip(checks) {
+            let length = LogEntry::block_bytes(bytes);
+            let replaced = early.started.insert(position.index, (*position, length, checking));
+            early.started_bytes += length;
+            early.started_bytes -= replaced.map_or(0, |(_, length, _)| length);
+        }
     }
 
     /// The checks of each of some committed blocks, whether or not they began early.
     pub fn claim(&self, blocks: &[(Position, &Bytes)]) -> Vec<Checking> {
-        let early = Vec::from_iter(blocks.iter().map(|(at, bytes)| self.take_early(*at, bytes)));
-        let late = blocks.iter().zip(&early).filter(|(_, early)| early.is_none());
-        let mut late = self.checker.replay(late.map(|(it, _)| it.1.clone()).collect()).into_iter();
-        early.into_iter().filter_map(|early| early.or_else(|| late.next())).collect()
+        let early = blocks.iter().map(|(at, bytes)| (*bytes, self.take_early(*at, bytes)));
+        with_missing(early.collect(), |entries| self.checker.replay(entries))
     }
 
     fn take_early(&self, position: Position, bytes: &Bytes) -> Option<Checking> {
@@ -123,4 +128,14 @@ impl Rechecks {
         let place = own.iter().position(|(proposed, _)| proposed.bytes == bytes)?;
         own.remove(place).map(|(entry, block)| self.checker.adopt(entry, block))
     }
+}
+
+/// The check of each entry, in order. Those that have none are given to `start` together.
+fn with_missing(
+    checks: Vec<(&Bytes, Option<Checking>)>,
+    start: impl FnOnce(Vec<Bytes>) -> Vec<Checking>,
+) -> Vec<Checking> {
+    let missing = checks.iter().filter(|(_, check)| check.is_none());
+    let mut started = start(missing.map(|(bytes, _)| (*bytes).clone()).collect()).into_iter();
+    checks.into_iter().filter_map(|(_, check)| check.or_else(|| started.next())).collect()
 }

@@ -58,7 +58,8 @@ impl Verdicts {
     }
 
     pub fn is_known_good(&self, entry: &[u8]) -> bool {
-        self.recalled.get().is_some_and(|all| all.contains(&verdict(self.identity, entry)))
+        let recalled = self.recalled.get().filter(|all| !all.is_empty());
+        recalled.is_some_and(|all| all.contains(&verdict(self.identity, entry)))
     }
 
     /// Notes that every command of `entry` is well signed, or in a batch that is.
