@@ -74,13 +74,18 @@ pub fn require_holders(holders: &[ReplicaInfo], identities: &KeySet) -> Result<(
 }
 
 fn root(members: &[Hash]) -> Hash {
-    Hash::of(&[&encode(members)])
+    let mut bytes = Vec::with_capacity(size_of::<u32>() + size_of_val(members));
+    append(members, &mut bytes);
+    Hash::of(&[&bytes])
 }
 
 impl AttestedBatch<Hash> {
     /// Whether two different replicas have signed each. A block's batches share their few keys, so
     /// together they cost little more than one.
-    fn are_signed<'a>(batches: impl IntoIterator<Item = &'a Self>) -> bool {
+    fn are_signed<'a>(
+        batches: impl IntoIterator<Item = &'a Self>,
+        verifier: &mut Verifier,
+    ) -> bool {
         let mut signed = vec![];
         for batch in batches {
             let ([(first, _), (second, _)], root) = (batch.signatures, root(&batch.members));
@@ -90,7 +95,7 @@ impl AttestedBatch<Hash> {
             signed
                 .extend(batch.signatures.map(|(by, it)| (by.identity, by.signing_bytes(root), it)));
         }
-        all_verify(signed.iter().map(|(key, bytes, it)| (*key, &bytes[..], *it)))
+        verifier.all_verify(signed.iter().map(|(key, bytes, it)| (*key, &bytes[..], *it)))
     }
 
     /// The members of the batch that these `good` commands make.
@@ -127,7 +132,12 @@ impl AttestedBatch {
     }
 
     fn is_worth_logging(&self) -> bool {
-        self.present().count() >= PRESENT_MIN.max(self.members.len() / PRESENT_SHARE_MIN)
+        self.present_count() >= PRESENT_MIN.max(self.members.len() / PRESENT_SHARE_MIN)
+    }
+
+    /// How many of its members are in the block.
+    pub fn present_count(&self) -> usize {
+        self.present().count()
     }
 
     /// Each member that is in the block: its index in the batch, and its place in the block.
@@ -140,14 +150,14 @@ impl AttestedBatch {
 
     /// The batch as it was signed, unless it names a place that has no hash.
     fn resolve(&self, hashes: &[Option<Hash>]) -> Option<AttestedBatch<Hash>> {
-        let members = self.members.iter().map(|member| match *member {
-            Member::Present(place) => *hashes.get(place as usize)?,
-            Member::Absent(hash) => Some(hash),
-        });
-        Some(AttestedBatch {
-            members: members.collect::<Option<_>>()?,
-            signatures: self.signatures,
-        })
+        let mut members = Vec::with_capacity(self.members.len());
+        for member in &self.members {
+            members.push(match *member {
+                Member::Present(place) => (*hashes.get(place as usize)?)?,
+                Member::Absent(hash) => hash,
+            });
+        }
+        Some(AttestedBatch { members, signatures: self.signatures })
     }
 }
 
@@ -162,14 +172,21 @@ pub struct Sifted {
 impl Sifted {
     /// A batch with any fault is ignored, so it can never cause a refusal.
     pub fn new(commands: Vec<Signed>, batches: &[AttestedBatch]) -> Self {
+        Self::with(commands, batches, &mut Verifier::default())
+    }
+
+    pub fn with(commands: Vec<Signed>, batches: &[AttestedBatch], verifier: &mut Verifier) -> Self {
         let mut is_listed = vec![false; commands.len()];
         for (_, place) in batches.iter().flat_map(AttestedBatch::present) {
             is_listed.get_mut(place).into_iter().for_each(|it| *it = true);
         }
         let (mut verdicts, mut unattested) = (Vec::with_capacity(commands.len()), vec![]);
+        let mut bytes = vec![];
         for (place, signed) in commands.into_iter().enumerate() {
             if is_listed[place] && signed.may_be_attested() {
-                verdicts.push(Ok(Verified::checked_before(signed)));
+                bytes.clear();
+                signed.command.append_signing_bytes(&mut bytes);
+                verdicts.push(Ok(Verified::new(signed, &bytes)));
             } else {
                 verdicts.push(Err(Refusal::BadSignature));
                 unattested.push((place, signed));
@@ -179,9 +196,10 @@ impl Sifted {
         let hashes = verdicts.iter().map(|it| it.as_ref().ok().map(Verified::attested_hash));
         let hashes = Vec::from_iter(hashes);
         let resolved = Vec::from_iter(batches.iter().map(|it| it.resolve(&hashes)));
-        let are_all_signed = AttestedBatch::are_signed(resolved.iter().flatten());
+        let are_all_signed = AttestedBatch::are_signed(resolved.iter().flatten(), verifier);
         for (logged, batch) in batches.iter().zip(resolved) {
-            let signed = batch.filter(|it| are_all_signed || AttestedBatch::are_signed([it]));
+            let signed =
+                batch.filter(|it| are_all_signed || AttestedBatch::are_signed([it], verifier));
             let Some(batch) = signed.map(Arc::new) else { continue };
             for (index, place) in logged.present() {
                 let command = verdicts[place].as_mut().expect("it has a hash");
