@@ -9,8 +9,11 @@ use smallvec::SmallVec;
 use wire::Key;
 
 use crate::pruned::{path_of, prefix_of};
-use crate::tree::Change;
+use crate::tree::{Change, prefetch};
 use crate::{Record, Tree, numbers};
+
+/// How many rows ahead an update fetches from memory.
+const ROWS_AHEAD: usize = 8;
 
 /// Where one tree's records come from.
 pub struct Source {
@@ -34,10 +37,15 @@ pub struct Draft {
     rows: Vec<(usize, u32, usize)>,
     /// Each record's owner and id, and where its numbers begin.
     records: Vec<(Owner, u64, usize)>,
-    numbers: Vec<u8>,
+    pub(crate) numbers: Vec<u8>,
 }
 
 impl Draft {
+    /// For rows of so many `bytes`, which their records' numbers seldom exceed.
+    pub fn for_bytes(bytes: usize) -> Self {
+        Self { numbers: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     /// Adds a row of one of the rules' tables, if that is among the `sources`.
     pub fn add(
         &mut self,
@@ -113,7 +121,8 @@ pub struct Forest {
 
 impl Forest {
     /// Takes rows that the next [`update`](Self::update) applies.
-    pub fn add(&mut self, draft: Draft) {
+    pub fn add(&mut self, mut draft: Draft) {
+        draft.numbers.shrink_to_fit();
         self.drafts.extend(Some(draft).filter(|it| !it.rows.is_empty()));
     }
 
@@ -123,13 +132,21 @@ impl Forest {
         self.given.resize_with(trees, Vec::new);
         let drafts = std::mem::take(&mut self.drafts);
         for tree in 0..trees {
-            let mut changes = vec![];
-            for (row, records) in drafts.iter().flat_map(|it| it.rows_of(tree)) {
+            let rows = || drafts.iter().flat_map(|it| it.rows_of(tree));
+            let mut ahead = rows().map(|(row, _)| row as usize).skip(ROWS_AHEAD);
+            let mut changes = Vec::with_capacity(drafts.iter().map(|it| it.records.len()).sum());
+            for (row, records) in rows() {
+                ahead.next().inspect(|row| self.warm(tree, *row));
                 self.replace_row(tree, row as usize, records, &mut changes);
             }
             self.trees[tree].apply(changes);
         }
         self.trees.clone()
+    }
+
+    /// Starts fetching what a row gave, and the first tree's row of that number, which is often its owner's.
+    fn warm(&self, tree: usize, row: usize) {
+        [0, tree].into_iter().filter_map(|it| self.given[it].get(row..=row)).for_each(prefetch);
     }
 
     fn replace_row<'a>(
@@ -157,7 +174,7 @@ impl Forest {
             new.push(given);
             changes.push(given.change(numbers));
         }
-        changes.extend(old.into_iter().filter(|it| !new.contains(it)).map(|it| it.change(&[])));
+        old.iter().filter(|it| !new.contains(*it)).for_each(|it| changes.push(it.change(&[])));
         self.given[tree][row] = new;
     }
 }

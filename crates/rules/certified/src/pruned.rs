@@ -38,10 +38,11 @@ impl<'a> Record<'a> {
         write_counted(self.numbers, out);
     }
 
-    /// What a leaf's records are in order of.
+    /// What a leaf's records are in order of. The owner's halves compare as its bytes do, without a call.
     #[inline]
-    pub(crate) fn key(&self) -> (Key, u64) {
-        (self.owner, self.id)
+    pub(crate) fn key(&self) -> (u128, u128, u64) {
+        let halves = self.owner.0.as_chunks().0;
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]), self.id)
     }
 }
 

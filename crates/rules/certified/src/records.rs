@@ -51,6 +51,13 @@ impl Draft {
         self.write([market.0.into(), size.wide(), cost.0, funded_to.0]);
     }
 
+    /// The same, if its size, cost and funding index are already `written` as a record has them.
+    #[inline]
+    pub fn written_position(&mut self, market: MarketId, written: &[u8]) {
+        self.write([market.0.into()]);
+        self.numbers.extend_from_slice(written);
+    }
+
     /// An owner's claims must come together, and make one record.
     pub fn claim(&mut self, owner: Owner, Claim { lien, asset, amount, expiry }: Claim) {
         self.go_on_with(owner);

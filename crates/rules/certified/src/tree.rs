@@ -14,17 +14,36 @@ use crate::pruned::*;
 const LEAF_BYTES_MAX: u64 = 1 << 10;
 /// A subtree with this few changes is fetched at once. Its leaves then fit in the first cache.
 const WARM_CHANGES: usize = 32;
+/// And this much of each leaf or new record, which is all but the largest.
+const WARM_BYTES: usize = 3 << 9;
 /// A leaf's tag and length.
 const LEAF_HEADER_BYTES: u64 = 5;
 
 #[derive(Clone)]
 pub struct Tree {
+    summary: Summary,
+    node: Node,
+}
+
+#[derive(Clone)]
+struct Summary {
     hash: Hash,
     records: u64,
     record_bytes: u64,
     /// Its length when written whole.
     written_bytes: u64,
-    node: Node,
+}
+
+impl Summary {
+    fn of_branch(children: &[Tree; CHILDREN]) -> Self {
+        let sum = |of: fn(&Self) -> u64| children.iter().map(|it| of(&it.summary)).sum::<u64>();
+        Self {
+            hash: branch_hash(children.each_ref().map(Tree::root)),
+            records: sum(|it| it.records),
+            record_bytes: sum(|it| it.record_bytes),
+            written_bytes: 1 + sum(|it| it.written_bytes),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -50,7 +69,7 @@ fn fits_a_leaf(records: u64, bytes: u64, depth: u32) -> bool {
 }
 
 /// Starts fetching what an `Arc` holds, with the counts that lie before it.
-fn prefetch<T>(items: &[T]) {
+pub(crate) fn prefetch<T>(items: &[T]) {
     const LINE_BYTES: usize = 64;
     let start = items.as_ptr().cast::<u8>().wrapping_sub(2 * size_of::<usize>());
     for offset in (0..size_of_val(items) + LINE_BYTES).step_by(LINE_BYTES) {
@@ -64,36 +83,29 @@ fn records_in(mut leaf: &[u8]) -> impl Iterator<Item = Record<'_>> {
 
 impl Tree {
     pub fn root(&self) -> Hash {
-        self.hash
+        self.summary.hash
     }
 
     pub fn record_bytes(&self) -> u64 {
-        self.record_bytes
+        self.summary.record_bytes
     }
 
     fn leaf(bytes: &[u8], records: u64) -> Self {
         let record_bytes = bytes.len() as u64;
         let written_bytes = LEAF_HEADER_BYTES + record_bytes;
-        let node = Node::Leaf(bytes.into());
-        Self { hash: leaf_hash(bytes), records, record_bytes, written_bytes, node }
+        let summary = Summary { hash: leaf_hash(bytes), records, record_bytes, written_bytes };
+        Self { summary, node: Node::Leaf(bytes.into()) }
     }
 
-    fn branch(children: Arc<[Tree; CHILDREN]>) -> Self {
-        let sum = |of: fn(&Tree) -> u64| children.iter().map(of).sum::<u64>();
-        Self {
-            hash: branch_hash(children.each_ref().map(Tree::root)),
-            records: sum(|it| it.records),
-            record_bytes: sum(|it| it.record_bytes),
-            written_bytes: 1 + sum(|it| it.written_bytes),
-            node: Node::Branch(children),
-        }
+    fn branch(children: [Tree; CHILDREN]) -> Self {
+        Self { summary: Summary::of_branch(&children), node: Node::Branch(Arc::new(children)) }
     }
 
     /// The subtree at `depth` that has these records, which are in order of path.
     fn of(records: &mut [Change], depth: u32) -> Self {
         let bytes = records.iter().map(|it| (RECORD_HEADER_BYTES + it.record.numbers.len()) as u64);
         if !fits_a_leaf(records.len() as u64, bytes.sum(), depth) {
-            return Self::branch(Arc::new(split(records, depth).map(|it| Self::of(it, depth + 1))));
+            return Self::branch(split(records, depth).map(|it| Self::of(it, depth + 1)));
         }
         let mut leaf = vec![];
         records.sort_unstable_by_key(|it| it.record.key());
@@ -114,12 +126,18 @@ impl Tree {
 
     /// Where a key is both removed and put, as when it moves between rows, it is put.
     pub(crate) fn apply(&mut self, mut changes: Vec<Change>) {
-        changes.sort_unstable_by_key(|it| it.path);
+        // A change is too large to be moved at each step of a sort. Few paths begin alike.
+        let start = |change: &Change| (change.path >> (u128::BITS - u32::BITS)) as u32;
+        changes.sort_by_cached_key(start);
+        let alike = changes.chunk_by_mut(|one, next| start(one) == start(next));
+        alike.for_each(|alike| alike.sort_unstable_by_key(|it| it.path));
         self.update(&mut changes, 0, &mut vec![]);
     }
 
     /// Starts fetching from memory what `changes` will read. It goes a level at a time, so that their misses overlap.
     fn warm(&self, changes: &[Change], mut depth: u32) {
+        let start = |bytes: &[u8]| prefetch(&bytes[..bytes.len().min(WARM_BYTES)]);
+        changes.iter().for_each(|it| start(it.record.numbers));
         let mut reached =
             SmallVec::<[_; WARM_CHANGES]>::from_iter(changes.iter().map(|it| (self, it.path)));
         while !reached.is_empty() {
@@ -127,7 +145,7 @@ impl Tree {
                 let Node::Branch(children) = &tree.node else { return false };
                 *tree = &children[digit(*path, depth)];
                 match &tree.node {
-                    Node::Leaf(leaf) => prefetch(&leaf[..leaf.len().min(LEAF_BYTES_MAX as usize)]),
+                    Node::Leaf(leaf) => start(leaf),
                     Node::Branch(children) => prefetch(&children[..]),
                 }
                 true
@@ -141,10 +159,9 @@ impl Tree {
         match &mut self.node {
             _ if changes.is_empty() => return false,
             Node::Leaf(old) => {
-                let records = merge(old, changes, scratch);
-                if **scratch == **old {
+                let Some(records) = merge((old, self.summary.records), changes, scratch) else {
                     return false;
-                }
+                };
                 *self = match fits_a_leaf(records, scratch.len() as u64, depth) {
                     true => Self::leaf(scratch, records),
                     false => Self::rebuilt(records_in(scratch), depth),
@@ -152,7 +169,10 @@ impl Tree {
             }
             Node::Branch(children) => {
                 let (mut is_changed, is_warm) = (false, changes.len() <= WARM_CHANGES);
-                for (child, own) in Arc::make_mut(children).iter_mut().zip(split(changes, depth)) {
+                let (children, digit) =
+                    (Arc::make_mut(children), |it: &Change| digit(it.path, depth));
+                for own in changes.chunk_by_mut(|one, next| digit(one) == digit(next)) {
+                    let child = &mut children[digit(&own[0])];
                     if !is_warm && own.len() <= WARM_CHANGES {
                         child.warm(own, depth + 1);
                     }
@@ -161,8 +181,8 @@ impl Tree {
                 if !is_changed {
                     return false;
                 }
-                *self = Self::branch(children.clone());
-                if fits_a_leaf(self.records, self.record_bytes, depth) {
+                self.summary = Summary::of_branch(children);
+                if fits_a_leaf(self.summary.records, self.record_bytes(), depth) {
                     let mut records = vec![];
                     self.collect(&mut records);
                     *self = Self::rebuilt(records.into_iter(), depth);
@@ -193,7 +213,7 @@ impl Tree {
                 for (place, child) in children.iter().enumerate() {
                     match place == digit(path, depth) {
                         true => child.write_path(path, depth + 1, out),
-                        false => wire::append(&(PRUNED, child.hash), out),
+                        false => wire::append(&(PRUNED, child.root()), out),
                     }
                 }
             }
@@ -210,8 +230,8 @@ impl Tree {
 
     /// Passes over `skip` bytes, and stops once `out` has `limit`.
     fn write_from(&self, skip: &mut u64, limit: usize, out: &mut Vec<u8>) {
-        if *skip >= self.written_bytes || out.len() >= limit {
-            *skip = skip.saturating_sub(self.written_bytes);
+        if *skip >= self.summary.written_bytes || out.len() >= limit {
+            *skip = skip.saturating_sub(self.summary.written_bytes);
             return;
         }
         let mut write = |bytes: &[u8]| {
@@ -241,25 +261,38 @@ fn split<'a, 'b>(mut all: &'a mut [Change<'b>], depth: u32) -> [&'a mut [Change<
     })
 }
 
-/// Writes a leaf with its `changes` to `out`, and counts its records.
-fn merge(leaf: &[u8], changes: &mut [Change], out: &mut Vec<u8>) -> u64 {
+/// Writes a `leaf` of `count` records with its `changes` to `out`, and counts them again, unless nothing changes.
+fn merge(
+    (leaf, mut count): (&[u8], u64),
+    changes: &mut [Change],
+    out: &mut Vec<u8>,
+) -> Option<u64> {
     changes.sort_unstable_by_key(|it| (it.record.key(), it.record.numbers.is_empty()));
     out.clear();
-    let (mut old, mut count) = (records_in(leaf).peekable(), 0);
-    let mut keep = |record: Record| {
-        record.write(out);
-        count += 1;
-    };
+    // What is kept is copied in runs. The next begins with `uncopied`, and has reached `unread`.
+    let (mut uncopied, mut unread, mut is_changed) = (leaf, leaf, false);
     for same_key in changes.chunk_by(|a, b| a.record.key() == b.record.key()) {
-        let new = same_key[0].record;
-        std::iter::from_fn(|| old.next_if(|it| it.key() < new.key())).for_each(&mut keep);
-        old.next_if(|it| it.key() == new.key());
-        if !new.numbers.is_empty() {
-            keep(new);
+        let (new, mut after) = (same_key[0].record, unread);
+        let old = loop {
+            match Record::take(&mut after) {
+                Some(old) if old.key() < new.key() => unread = after,
+                old => break old.filter(|it| it.key() == new.key()),
+            }
+        };
+        if old.map_or(&[][..], |it| it.numbers) == new.numbers {
+            continue;
         }
+        out.extend_from_slice(&uncopied[..uncopied.len() - unread.len()]);
+        if old.is_some() {
+            (unread, count) = (after, count - 1);
+        }
+        if !new.numbers.is_empty() {
+            new.write(out);
+            count += 1;
+        }
+        (uncopied, is_changed) = (unread, true);
     }
-    old.for_each(keep);
-    count
+    is_changed.then(|| out.extend_from_slice(uncopied)).map(|()| count)
 }
 
 #[cfg(test)]
@@ -285,7 +318,7 @@ mod tests {
 
     fn read(written: &[u8], tree: &Tree, owner: Option<&Key>) -> Result<Model, Fault> {
         let records = read_tree(written, tree.root(), owner)?;
-        Ok(records.iter().map(|it| (it.key(), it.numbers.to_vec())).collect())
+        Ok(records.iter().map(|it| ((it.owner, it.id), it.numbers.to_vec())).collect())
     }
 
     #[test]

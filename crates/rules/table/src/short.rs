@@ -60,7 +60,14 @@ impl Write for Short<&mut Vec<u8>> {
     }
 }
 
-impl Short<&[u8]> {
+impl<'a> Short<&'a [u8]> {
+    /// Passes over so many integers of 4, 8 or 16 bytes, and returns them as they are written.
+    #[inline]
+    pub fn integers(&mut self, count: usize) -> io::Result<&'a [u8]> {
+        let end = (0..count).try_fold(0, |at, _| Some(at + 1 + usize::from(*self.0.get(at)?)));
+        Ok(end.and_then(|end| self.0.split_off(..end)).ok_or(ErrorKind::UnexpectedEof)?)
+    }
+
     /// Decodes the next item.
     #[inline]
     pub fn decode<T: BorshDeserialize>(&mut self) -> io::Result<T> {

@@ -14,7 +14,6 @@ use crate::Venue;
 use crate::state::account::FUND;
 use crate::state::claims::{Claimed, Place};
 use crate::state::listings::{AssetState, MarketState};
-use crate::state::stake::Position;
 use crate::state::totals::AssetTotals;
 
 pub(crate) const SOURCES: &[Source] = &[
@@ -24,16 +23,19 @@ pub(crate) const SOURCES: &[Source] = &[
 ];
 
 /// An account's row begins with its key, its cash and its positions. The rest is not decoded.
+/// A short integer is written as a record's number is, so a position's are only copied.
 fn read_account(place: u32, row: &[u8], draft: &mut Draft) -> io::Result<()> {
     let mut row = Short(row);
-    let (key, cash): (Key, Usd) = row.decode()?;
+    let (key, cash, positions): (Key, Usd, u32) = row.decode()?;
     if key == Key::FUND && place != FUND.0 {
         return Ok(());
     }
     draft.account(key, cash);
-    for_each_in(row, |Position { market, size, cost, funded_to, .. }| {
-        draft.position(records::Position { market, size, cost, funded_to });
-    })
+    for _ in 0..positions {
+        let (market, _rank) = (row.decode()?, row.integers(1)?);
+        draft.written_position(market, row.integers(3)?);
+    }
+    Ok(())
 }
 
 fn read_claims(_: u32, row: &[u8], draft: &mut Draft) -> io::Result<()> {
