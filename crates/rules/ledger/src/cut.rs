@@ -17,8 +17,8 @@ use certified::{Draft, Forest, Source, State, Tree};
 use parking_lot::Mutex;
 use runner::Runner;
 use table::{Batch, Changes, Contents, Digest, EncodedRows, Part, Refresh, RowHashes, Unsaved};
-use table::{Differences, hash_of, in_parallel, require};
-use wire::{BlockInfo, Hash, Version};
+use table::{Differences, Hashing, hash_of, in_parallel, require};
+use wire::{BlockInfo, Change, Hash, Version};
 
 use crate::backlog::empty_lanes;
 use crate::{Certifiable, Ledger, Rules};
@@ -66,6 +66,8 @@ pub struct Chain {
     kept: usize,
     /// Whether its recorder has drafted the records of every row.
     has_records: bool,
+    /// How its recorder has hashed them.
+    hashing: Hashing,
 }
 
 /// A cut whose rows are being copied. It must be finished before the ledger's next cut begins.
@@ -78,6 +80,7 @@ struct Start {
     saved: Option<Saved>,
     block: BlockInfo,
     contents: Contents,
+    hashing: Hashing,
     sources: &'static [Source],
     read_shell: Box<dyn FnOnce() -> (Vec<u8>, Option<Certifiable>) + Send>,
 }
@@ -180,7 +183,10 @@ impl Recorder {
     }
 
     fn start(&mut self, start: Start, out: &mut impl Write) -> io::Result<Running> {
-        let Start { saved, block, mut contents, sources, read_shell } = start;
+        let Start { saved, block, mut contents, hashing, sources, read_shell } = start;
+        if hashing != self.rows.hashing() {
+            self.rows = RowHashes::new(hashing);
+        }
         let (shell, certifiable) = read_shell();
         // The rows that a load has drafted must be applied before any newer copies.
         self.forest.update(sources.len());
@@ -210,8 +216,8 @@ impl Recorder {
         if let Some(Saved { number, needs, .. }) = saved {
             certifiable.iter().try_for_each(|it| it.state.serialize(out))?;
             self.hash.serialize(out)?;
-            self.chain =
-                Chain { next: number + 1, kept: needs + 1, has_records: certifiable.is_some() };
+            let (has_records, hashing) = (certifiable.is_some(), self.rows.hashing());
+            self.chain = Chain { next: number + 1, kept: needs + 1, has_records, hashing };
         }
         let (number, needs) = (saved.map(|it| it.number), saved.map_or(0, |it| it.needs));
         Ok(Cut { number, needs, block, hash: self.hash(), certifiable })
@@ -223,7 +229,7 @@ fn draft(
     sources: &[Source],
     is_news: impl Fn(usize) -> bool,
 ) -> io::Result<Draft> {
-    let mut draft = Draft::default();
+    let mut draft = Draft::for_bytes(rows.bytes().len());
     for (_, (table, row, encoded)) in rows.iter().enumerate().filter(|it| is_news(it.0)) {
         let Some(table) = table.checked_sub(FRAME_TABLES) else { continue };
         draft.add(sources, table, row, encoded)?;
@@ -241,27 +247,37 @@ impl<R: Rules> Ledger<R> {
     /// apart needs fewer, or most of its rows would be dead.
     pub fn begin_cut_within(&mut self, chain: &mut Chain, cuts: usize) -> Cutting {
         assert!((2..=CUTS_KEPT).contains(&cuts));
-        let number = chain.next;
+        let (number, hashing, has_records) = (chain.next, self.hashing(), self.is_certified());
         let refresh = match self.version >= Version::V6 {
-            _ if number == 0 || self.lacks_records(*chain) => Refresh::All(Part::WHOLE),
+            _ if number == 0 || has_records && !chain.has_records => Refresh::All(Part::WHOLE),
+            // Every row is hashed again. Unlike `All`, this lets the chain stay as short as it is.
+            _ if hashing != chain.hashing => Refresh::Due { turn: Part::WHOLE, short_lived: 0 },
             true => Refresh::Due { turn: part_of(number, cuts), short_lived: FRAME_TABLES },
             false => Refresh::All(part_of(number, WHOLE_CUTS_KEPT)),
         };
         let has_differences = matches!(refresh, Refresh::Due { .. });
         let needs = chain.kept.min(if has_differences { cuts } else { WHOLE_CUTS_KEPT } - 1);
-        *chain = Chain { next: number + 1, kept: needs + 1, has_records: self.is_certified() };
+        *chain = Chain { next: number + 1, kept: needs + 1, has_records, hashing };
         self.begin(Some(Saved { number, needs, has_differences }), refresh)
     }
 
     /// Begins a cut that is only hashed, so that a quiet ledger can be certified and write nothing.
-    /// There is none before version 4, or until a cut has been saved under it.
+    /// There is none before version 4, or while it [needs a whole cut](Self::needs_whole_cut).
     pub fn begin_unsaved_cut(&mut self, chain: Chain) -> Option<Cutting> {
-        chain.has_records.then(|| self.begin(None, Refresh::Unsaved))
+        let can_begin = self.is_certified() && !self.needs_whole_cut(chain);
+        can_begin.then(|| self.begin(None, Refresh::Unsaved))
     }
 
     /// Whether it can be certified only once a cut has been saved that holds every row.
-    pub fn lacks_records(&self, chain: Chain) -> bool {
-        self.is_certified() && !chain.has_records
+    pub fn needs_whole_cut(&self, chain: Chain) -> bool {
+        self.is_certified() && !(chain.has_records && chain.hashing == self.hashing())
+    }
+
+    fn hashing(&self) -> Hashing {
+        match self.version.has(Change::RowsHashedSideBySide) {
+            true => Hashing::Blake3,
+            false => Hashing::Sha256,
+        }
     }
 
     fn is_certified(&self) -> bool {
@@ -282,8 +298,9 @@ impl<R: Rules> Ledger<R> {
             empty_lanes(&mut shell.links);
             ([wire::encode(&shell), ending].concat(), certifiable)
         });
-        let (block, sources) = (self.last, self.sources());
-        Cutting { changes, start: Some(Start { saved, block, contents, sources, read_shell }) }
+        let (block, hashing, sources) = (self.last, self.hashing(), self.sources());
+        let start = Some(Start { saved, block, contents, hashing, sources, read_shell });
+        Cutting { changes, start }
     }
 
     /// What follows the shell in a cut, so that the hash covers it.
@@ -335,7 +352,8 @@ impl<R: Rules> Ledger<R> {
         let mut ledger = Self::deserialize(&mut ending)?;
         let saved = headers.iter().map(|it| &it.contents).zip(&mut cuts);
         let (sources, forest) = (ledger.sources(), Mutex::new(Forest::default()));
-        let mut rows = table::load(ledger.tables(), saved.collect(), |rows| {
+        let hashing = ledger.hashing();
+        let mut rows = table::load(ledger.tables(), hashing, saved.collect(), |rows| {
             draft(rows, sources, |_| true).map(|draft| forest.lock().add(draft))
         })?;
         headers.iter().for_each(|it| it.contents.recall(ledger.tables()));
@@ -363,7 +381,7 @@ impl<R: Rules> Ledger<R> {
         require(found == Some(hash), "the cuts do not add up to their hash")?;
         indexed?;
         let (chain, forest) =
-            (Chain { next, kept: headers.len(), has_records }, forest.into_inner());
+            (Chain { next, kept: headers.len(), has_records, hashing }, forest.into_inner());
         let loaded_trees = sources.len();
         Ok((ledger, Recorder { chain, rows, forest, loaded_trees, hash, ..Recorder::default() }))
     }

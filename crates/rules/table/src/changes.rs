@@ -6,7 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use runner::Runner;
 
 use crate::bits::{Bits, NO_ROWS};
-use crate::encoded::rows_in;
 use crate::hashes::Shape;
 use crate::listed::stored_among;
 use crate::table::Ticket;
@@ -18,7 +17,7 @@ pub struct Changes {
     ticket: Ticket,
     tables: usize,
     /// Until the first step.
-    shapes: Option<Vec<Shape>>,
+    shapes: Option<Vec<Shape<Vec<u8>>>>,
     is_finished: bool,
 }
 
@@ -51,7 +50,7 @@ impl Contents {
 
 /// What one step of [`Changes`] copied.
 pub struct Batch {
-    shapes: Option<Vec<Shape>>,
+    shapes: Option<Vec<Shape<Vec<u8>>>>,
     buffers: Vec<Buffer>,
 }
 
@@ -107,12 +106,11 @@ impl Batch {
         mut hand_on: impl FnMut(EncodedRows, &[bool]) -> io::Result<()>,
     ) -> io::Result<()> {
         if let Some(shapes) = self.shapes {
-            hashes.reshape(shapes);
+            hashes.reshape(&shapes);
         }
         self.buffers.into_iter().try_for_each(|buffer| {
             let bytes = buffer();
-            let differs = rows_in(&bytes).map(|(header, encoded)| hashes.set(&header, encoded));
-            hand_on(EncodedRows(&bytes), &Vec::from_iter(differs))
+            hand_on(EncodedRows(&bytes), &hashes.set(&bytes))
         })
     }
 }

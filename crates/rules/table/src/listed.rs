@@ -7,11 +7,11 @@ use runner::Runner;
 
 use crate::changes::Buffer;
 use crate::encoded::{Encoder, append, encode_large, rows_in};
-use crate::hashes::{Digest, Shape, hash_of};
+use crate::hashes::Shape;
 use crate::load::{Chunks, Filling};
 use crate::refresh::{Ages, Chosen};
 use crate::table::Ticket;
-use crate::{Refresh, Row, Short, Table};
+use crate::{Digest, Refresh, Row, Short, Table};
 
 /// One of a state's tables. A state lists them in the same order each time, and new ones last.
 pub struct Listed<'a> {
@@ -67,7 +67,7 @@ impl<'a> Listed<'a> {
         Self { index: index.all().next(), ..self }
     }
 
-    pub(crate) fn shape(&self) -> Option<Shape> {
+    pub(crate) fn shape(&self) -> Option<Shape<Vec<u8>>> {
         let Kind::Stored { ref table, is_numbered } = self.kind else { return None };
         Some(Shape { len: table.len(), blank: table.blank(), is_numbered })
     }
@@ -167,7 +167,8 @@ pub(crate) trait StoredTable: AnyTable {
         more: &mut usize,
         runner: &Runner,
     ) -> Vec<Buffer>;
-    fn blank(&self) -> Digest;
+    /// The encoding of a default row.
+    fn blank(&self) -> Vec<u8>;
     /// An empty table of the same type, with a row to come for each of `hashes`.
     fn filling<'a>(&self, hashes: &'a mut [Digest]) -> Box<dyn Filling + 'a>;
 }
@@ -225,8 +226,8 @@ impl<T: Row + Sync + BorshSerialize + BorshDeserialize> StoredTable for Table<T>
         encoded.into_iter().map(|bytes| -> Buffer { Box::new(|| bytes) }).chain(large).collect()
     }
 
-    fn blank(&self) -> Digest {
-        hash_of(&append(vec![], &T::default(), self.is_short))
+    fn blank(&self) -> Vec<u8> {
+        append(vec![], &T::default(), self.is_short)
     }
 
     fn filling<'a>(&self, hashes: &'a mut [Digest]) -> Box<dyn Filling + 'a> {

@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use crate::bits::Bits;
 use crate::differences::DIFFERENCE;
 use crate::encoded::{HEADER_BYTES, Header, rows_in};
-use crate::hashes::{Digest, Shape, hash_of};
+use crate::hashes::Shape;
 use crate::listed::{AnyTable, stored_among};
 use crate::rebuild::{Copies, rebuild};
 use crate::table::CHUNK;
-use crate::{Contents, EncodedRows, Listed, Row, RowHashes, Short, Table};
+use crate::{Contents, Digest, EncodedRows, Hashing, Listed, Row, RowHashes, Short, Table};
 
 /// Rows are decoded in batches of about this size, and this many wait for a thread that is free.
 const BATCH_BYTES: usize = 60 << 10;
@@ -28,6 +28,7 @@ const BATCHES_WAITING_MAX: usize = 16;
 /// reader just after its rows. No row is then dirty. Those copies are also shown to `see`.
 pub fn load(
     tables: Vec<Listed>,
+    hashing: Hashing,
     saved: Vec<(&Contents, &mut (impl BufRead + Send))>,
     see: impl Fn(EncodedRows) -> io::Result<()> + Sync,
 ) -> io::Result<RowHashes> {
@@ -50,16 +51,19 @@ pub fn load(
         (&contents.tables, Vec::from_iter(wanted), reader)
     });
     let jobs = Vec::from_iter(jobs);
-    let is_whole = |(found, shape): (&Bits, &Shape)| found.is_all(shape.len);
+    let is_whole = |(found, shape): (&Bits, &Shape<_>)| found.is_all(shape.len);
     require(found.iter().zip(&shapes).all(is_whole), "the stored state lacks rows")?;
 
-    let (mut tables, mut hashes) = (stored_among(tables), RowHashes::default());
-    hashes.reshape(shapes);
+    let (mut tables, mut hashes) = (stored_among(tables), RowHashes::new(hashing));
+    hashes.reshape(&shapes);
     let fillings = tables.iter().zip(&mut hashes.rows).map(|(table, rows)| table.filling(rows));
     let fillings = Vec::from_iter(fillings);
     let decode = |batch: Vec<u8>| {
         see(EncodedRows(&batch))?;
-        rows_in(&batch).try_for_each(|(it, row)| fillings[usize::from(it.table)].put(it.row, row))
+        let mut rows = rows_in(&batch).zip(hashing.each(rows_in(&batch).map(|(_, row)| row)));
+        rows.try_for_each(|((it, row), hash)| {
+            fillings[usize::from(it.table)].put(it.row, row, hash)
+        })
     };
     let (sender, waiting) = mpsc::sync_channel(BATCHES_WAITING_MAX);
     let waiting = Mutex::new(waiting);
@@ -130,7 +134,7 @@ fn with_next<T>(
 
 /// A table whose rows arrive on several threads.
 pub(crate) trait Filling: Sync {
-    fn put(&self, row: u32, encoded: &[u8]) -> io::Result<()>;
+    fn put(&self, row: u32, encoded: &[u8], hash: Digest) -> io::Result<()>;
     fn finish(self: Box<Self>) -> Box<dyn AnyTable>;
 }
 
@@ -153,12 +157,11 @@ impl<'a, T> Chunks<'a, T> {
 }
 
 impl<T: Row + BorshDeserialize> Filling for Chunks<'_, T> {
-    fn put(&self, row: u32, encoded: &[u8]) -> io::Result<()> {
+    fn put(&self, row: u32, encoded: &[u8], hash: Digest) -> io::Result<()> {
         let item = match self.is_short {
             true => T::try_from_reader(&mut Short(encoded))?,
             false => T::try_from_slice(encoded)?,
         };
-        let hash = hash_of(encoded);
         let (mut chunk, place) = (self.chunks[row as usize / CHUNK].lock(), row as usize % CHUNK);
         chunk.rows.get_or_insert_with(Table::blank_chunk)[place] = item;
         chunk.hashes[place] = hash;

@@ -97,6 +97,8 @@ changes! {
     V7 {
         /// A request id can name any term since the last restore, and after another its outcome is unknown.
         IdsNameTimelines,
+        /// The stored rows are hashed with BLAKE3, and a map's in more buckets.
+        RowsHashedSideBySide,
     }
 
     V6 {

@@ -141,7 +141,8 @@ fn a_chain_loads_though_a_table_was_replaced_with_a_shorter_one() {
     });
     let (mut table, mut readers) = (Table::<u64>::default(), saved.each_ref().map(|it| &it.1[..]));
     let chain = saved.iter().map(|it| &it.0).zip(&mut readers).collect();
-    let loaded = table::load(vec![Listed::stored(&mut table)], chain, |_| Ok(())).unwrap();
+    let loaded =
+        table::load(vec![Listed::stored(&mut table)], hashes.hashing(), chain, |_| Ok(())).unwrap();
     assert_eq!(Vec::from_iter(table.iter().copied()), [2; 3]);
     assert_eq!(loaded.digest([0; 32]), hashes.digest([0; 32]));
 }

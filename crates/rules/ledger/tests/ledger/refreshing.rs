@@ -160,3 +160,29 @@ fn the_last_cuts_hold_every_row_through_an_activation_restarts_and_changes_of_th
         }
     }
 }
+
+/// An observer's chain is the shorter.
+#[test]
+fn version_7_hashes_every_row_again_before_it_certifies_and_the_chain_goes_on() {
+    for kept_max in [8, CUTS_KEPT] {
+        let mut saver = Saver { kept_max, ..Saver::on(Version::V6) };
+        for first in 0..20 {
+            saver.write(first..first + 10);
+            saver.save();
+        }
+        saver.write(100..200);
+        saver.certify();
+        saver.solo.version = Version::V7;
+        saver.write(150..250);
+        assert!(saver.solo.ledger.begin_unsaved_cut(saver.recorder.chain()).is_none());
+        assert_eq!(saver.save(), ROWS as usize);
+        for first in 0..10 {
+            let (mut loaded, mut afresh) = (saver.load().0, Recorder::default());
+            loaded.cut(&mut afresh);
+            assert_eq!(afresh.hash(), saver.recorder.hash());
+            saver.write(first..first + 10);
+            saver.certify();
+            assert!(saver.save() < ROWS as usize / 4);
+        }
+    }
+}

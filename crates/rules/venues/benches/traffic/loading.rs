@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use ledger::{CUTS_KEPT, Rules};
-use table::{Changes, Contents, Part, RowHashes};
+use table::{Changes, Contents, Hashing, Part, RowHashes};
 use tidewater_venues::Versioned;
 use wire::{Version, decode, encode};
 
@@ -27,7 +27,7 @@ pub fn run(scale: f64, version: Version) {
         let mut venue = decode::<Versioned>(&shell).expect("a sound shell");
         let mut rows = Vec::from_iter(cuts.iter().map(|(_, rows)| rows.as_slice()));
         let saved = cuts.iter().map(|(contents, _)| contents).zip(&mut rows).collect();
-        table::load(venue.tables(), saved, |_| Ok(())).expect("sound cuts");
+        table::load(venue.tables(), Hashing::Blake3, saved, |_| Ok(())).expect("sound cuts");
         let rows = lap();
         venue.reindex().expect("a sound state");
         let indexes = lap();

@@ -4,13 +4,13 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use certified::{Draft, Forest, Source};
-use table::{Batch, RowHashes};
+use table::{Batch, Hashing, RowHashes};
 
 use crate::timings::timed;
 
 thread_local! {
     /// It is kept apart from the world, which some scenarios clone. Only the times are of use.
-    static RECORDER: RefCell<(RowHashes, Forest)> = RefCell::default();
+    static RECORDER: RefCell<(RowHashes, Forest)> = RefCell::new((RowHashes::new(Hashing::Blake3), Forest::default()));
 }
 
 /// The time to hash a cut's rows up to their root, and the time to bring the trees of records up to date.
