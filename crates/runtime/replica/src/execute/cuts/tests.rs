@@ -96,7 +96,7 @@ impl Rules for Growing {
 /// Runs three seconds of blocks that are 10 ms apart and add so many `rows`, and copies up to so many `steps`
 /// after each. Returns the hashes that were published, and how many steps the last second's cut took.
 async fn hashes_and_steps(
-    pass_offset: Span,
+    pass_offset: Option<Span>,
     (rows, steps): (u32, usize),
 ) -> (Vec<Fingerprint>, usize) {
     let (host, hashes) = (World::new(1).machine("replica").start(), Arc::new(Mutex::new(vec![])));
@@ -129,31 +129,30 @@ async fn hashes_and_steps(
     (std::mem::take(&mut hashes.lock()), taken)
 }
 
-/// No stamp is so far into a period.
-const NO_PASS: Span = Span::seconds(1);
-
 #[tokio::test(start_paused = true)]
 async fn an_early_pass_leaves_a_short_cut_with_the_same_hash_even_if_it_is_unfinished() {
-    let (hashes, steps) = hashes_and_steps(NO_PASS, (64, 30)).await;
+    let (hashes, steps) = hashes_and_steps(None, (64, 30)).await;
     assert!(hashes.len() >= 3 && steps > 25, "{} hashes, and {steps} steps", hashes.len());
     for (offset, steps_each, steps_left) in [(660, 30, 9), (940, 30, 2), (940, 1, 2)] {
-        let outcome = hashes_and_steps(Span::millis(offset), (64, steps_each)).await;
+        let outcome = hashes_and_steps(Some(Span::millis(offset)), (64, steps_each)).await;
         assert_eq!(outcome, (hashes.clone(), steps_left));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_whose_cuts_are_late_makes_no_early_pass() {
-    let without = hashes_and_steps(NO_PASS, (100, 1)).await;
+    let without = hashes_and_steps(None, (100, 1)).await;
     assert_eq!(without.1, 40);
-    assert_eq!(hashes_and_steps(Span::millis(660), (100, 1)).await, without);
+    assert_eq!(hashes_and_steps(Some(Span::millis(660)), (100, 1)).await, without);
 }
 
 #[test]
 fn each_replica_of_three_collateral_ledgers_has_its_own_moment_for_a_pass() {
     let offsets = |ledger| {
-        (0..5).map(move |seat| pass_offset(Span::seconds(1), LedgerId(ledger), ReplicaId(seat)))
+        (0..5)
+            .flat_map(move |seat| pass_offset(Span::seconds(1), LedgerId(ledger), ReplicaId(seat)))
     };
     assert!((1..=3).flat_map(offsets).eq((660..=940).step_by(20).map(Span::millis)));
+    assert_eq!(offsets(0).count(), 0);
     assert!(offsets(255).eq(offsets(3)));
 }
