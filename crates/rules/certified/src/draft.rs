@@ -109,12 +109,33 @@ impl Given {
     }
 }
 
+type RowGave = SmallVec<[Given; 1]>;
+
+/// What each row of one table gave. It grows by pages, since a list that doubled would waste as much as it holds.
+#[derive(Default)]
+struct GivenByRow(Vec<Vec<RowGave>>);
+
+impl GivenByRow {
+    const PAGE_ROWS: usize = 256;
+
+    fn get(&self, row: usize) -> Option<&RowGave> {
+        self.0.get(row / Self::PAGE_ROWS)?.get(row % Self::PAGE_ROWS)
+    }
+
+    fn get_or_default(&mut self, row: usize) -> &mut RowGave {
+        while self.0.len() <= row / Self::PAGE_ROWS {
+            self.0.push(vec![RowGave::new(); Self::PAGE_ROWS]);
+        }
+        &mut self.0[row / Self::PAGE_ROWS][row % Self::PAGE_ROWS]
+    }
+}
+
 /// All of a ledger's trees.
 #[derive(Default)]
 pub struct Forest {
     trees: Vec<Tree>,
-    /// By tree and row.
-    given: Vec<Vec<SmallVec<[Given; 1]>>>,
+    /// By tree.
+    given: Vec<GivenByRow>,
     /// No row is in two of them.
     drafts: Vec<Draft>,
 }
@@ -129,7 +150,7 @@ impl Forest {
     /// Applies the rows of one cut to this many trees, and returns them.
     pub fn update(&mut self, trees: usize) -> Vec<Tree> {
         self.trees.resize_with(trees, Tree::default);
-        self.given.resize_with(trees, Vec::new);
+        self.given.resize_with(trees, GivenByRow::default);
         let drafts = std::mem::take(&mut self.drafts);
         for tree in 0..trees {
             let rows = || drafts.iter().flat_map(|it| it.rows_of(tree));
@@ -146,7 +167,8 @@ impl Forest {
 
     /// Starts fetching what a row gave, and the first tree's row of that number, which is often its owner's.
     fn warm(&self, tree: usize, row: usize) {
-        [0, tree].into_iter().filter_map(|it| self.given[it].get(row..=row)).for_each(prefetch);
+        let given = [0, tree].into_iter().filter_map(|it| self.given[it].get(row));
+        given.map(std::slice::from_ref).for_each(prefetch);
     }
 
     fn replace_row<'a>(
@@ -156,10 +178,7 @@ impl Forest {
         records: impl Iterator<Item = (Owner, u64, &'a [u8])>,
         changes: &mut Vec<Change<'a>>,
     ) {
-        if row >= self.given[tree].len() {
-            self.given[tree].resize(row + 1, SmallVec::new());
-        }
-        let (old, mut new) = (std::mem::take(&mut self.given[tree][row]), SmallVec::new());
+        let (old, mut new) = (std::mem::take(self.given[tree].get_or_default(row)), RowGave::new());
         for (owner, id, numbers) in records {
             let same_owner = match owner {
                 Owner::OfRow(row) => self.given[0].get(row as usize).and_then(|it| it.first()),
@@ -175,6 +194,6 @@ impl Forest {
             changes.push(given.change(numbers));
         }
         old.iter().filter(|it| !new.contains(*it)).for_each(|it| changes.push(it.change(&[])));
-        self.given[tree][row] = new;
+        *self.given[tree].get_or_default(row) = new;
     }
 }

@@ -11,7 +11,7 @@ use lz4_flex::block;
 
 use crate::bits::Bits;
 use crate::encoded::{HEADER_BYTES, Header, rows_in};
-use crate::{Contents, EncodedRows, prefetch};
+use crate::{Contents, EncodedRows, Table, prefetch};
 
 pub(crate) const DIFFERENCE: u16 = 1 << 15;
 /// A shorter row is always saved whole, since its copy would cost more than it saves.
@@ -26,7 +26,7 @@ const RATIO_MAX: usize = 255;
 #[derive(Default)]
 pub struct Differences {
     /// By table and row.
-    copies: Vec<Vec<LastCopy>>,
+    copies: Vec<Table<LastCopy>>,
     /// By table: the rows that must be whole this time, unless all must.
     whole: Vec<Option<Bits>>,
     written: Vec<u8>,
@@ -44,11 +44,15 @@ impl Differences {
     /// Prepares for the rows of `contents`, which must all be written before the next begin.
     pub fn begin(&mut self, contents: &Contents) {
         self.whole.clone_from(&contents.whole);
-        self.copies.resize_with(self.whole.len(), Vec::new);
+        self.copies.resize_with(self.whole.len(), Table::default);
         for ((copies, whole), (len, _)) in
             self.copies.iter_mut().zip(&self.whole).zip(&contents.tables)
         {
-            copies.resize(whole.as_ref().map_or(0, |_| *len as usize), LastCopy::default());
+            let len = whole.as_ref().map_or(0, |_| *len);
+            if len < copies.len() {
+                *copies = Table::default();
+            }
+            (copies.len()..len).for_each(|_| _ = copies.push(LastCopy::default()));
         }
     }
 
@@ -57,12 +61,12 @@ impl Differences {
         let table = rows.iter().next().map_or(0, |it| usize::from(it.0));
         let Some(Some(whole)) = self.whole.get(table) else { return out.write_all(rows.0) };
         let (copies, written) = (&mut self.copies[table], &mut self.written);
-        rows.iter().for_each(|(_, row, _)| prefetch(&copies[row as usize]));
+        rows.iter().for_each(|(_, row, _)| copies.warm(row));
         let mut ahead = rows.iter().skip(2);
         written.clear();
         for (header, new) in rows_in(rows.0) {
-            ahead.next().inspect(|it| prefetch(&copies[it.1 as usize].bytes[..]));
-            let (copy, is_turn) = (&mut copies[header.row as usize], whole.contains(header.row));
+            ahead.next().inspect(|it| prefetch(&copies[it.1].bytes[..]));
+            let (copy, is_turn) = (&mut copies[header.row], whole.contains(header.row));
             if is_turn || !put_difference(&header, &copy.bytes, new, &mut self.block, written) {
                 header.serialize(written)?;
                 written.extend_from_slice(new);
