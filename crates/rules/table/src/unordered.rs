@@ -41,8 +41,20 @@ impl<K: Key, V: Entry> Unordered<K, V> {
 
     /// Starts fetching what finding each of `keys` will read.
     pub fn warm(&self, keys: impl Iterator<Item = K> + Clone) {
-        keys.clone().for_each(|key| self.lookup.warm(&key));
-        keys.filter_map(|key| self.lookup.guess(&key)).for_each(|row| self.rows.warm(row));
+        keys.clone().for_each(|key| self.warm_index(&key));
+        keys.for_each(|key| self.warm_row(&key));
+    }
+
+    /// The first half of that, for one key.
+    #[inline]
+    pub fn warm_index(&self, key: &K) {
+        self.lookup.warm(key);
+    }
+
+    /// The second half, which waits for the first.
+    #[inline]
+    pub fn warm_row(&self, key: &K) {
+        self.lookup.guess(key).inspect(|row| self.rows.warm(*row));
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
