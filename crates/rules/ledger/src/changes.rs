@@ -49,6 +49,12 @@ impl Changes {
 
     pub fn finish_block(&mut self, block: u64, events: &[Event]) {
         self.expected.clear();
-        events.iter().flat_map(Event::outdates).for_each(|setting| self.note(setting, block));
+        // Most blocks have thousands of events, and none of these.
+        let may_outdate = |it: &&Event| {
+            matches!(it, Event::Operated { .. } | Event::Doubt { .. } | Event::Grace { .. })
+        };
+        debug_assert!(events.iter().all(|it| may_outdate(&it) || it.outdates().is_empty()));
+        let settings = events.iter().filter(may_outdate).flat_map(Event::outdates);
+        settings.for_each(|setting| self.note(setting, block));
     }
 }
