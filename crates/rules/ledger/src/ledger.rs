@@ -15,6 +15,7 @@ use wire::{
     Version, Versions, View, latest_keys,
 };
 
+use crate::ahead::ahead;
 use crate::backlog::Backlog;
 use crate::changes::Changes;
 use crate::checked::CheckedBlock;
@@ -34,6 +35,9 @@ use crate::versions::PeerVersions;
 const STATE_FORMAT: u16 = 2;
 /// How many key rotations may wait for their signatures at once.
 pub(crate) const UNSIGNED_HANDOVERS_MAX: usize = 16;
+
+/// Judging this many commands takes about as long as a trip to memory.
+const COMMANDS_AHEAD: usize = 2;
 
 /// What a block and a proof count for in [`Ledger::effort`], beside their steps.
 const BLOCK_EFFORT: u64 = 4;
@@ -451,10 +455,12 @@ impl<R: Rules> Ledger<R> {
         }
         self.announce_version(&mut context);
         context.events.reserve(inbox.len());
-        let new: Vec<_> = (block.commands.iter().zip(&verdicts))
-            .filter(|(_, verdict)| matches!(verdict, Verdict::New))
-            .flat_map(|(command, _)| command.as_ref().map(Verified::command))
-            .collect();
+        let mut new = Vec::with_capacity(verdicts.len());
+        new.extend(
+            (block.commands.iter().zip(&verdicts))
+                .filter(|(_, verdict)| matches!(verdict, Verdict::New))
+                .flat_map(|(command, _)| command.as_ref().map(Verified::command)),
+        );
 
         let Uncounted { before, after } = self.rules.time_outage(&context, &new);
         self.links.iter_mut().for_each(|link| link.correct_time(before, after));
@@ -673,7 +679,8 @@ impl<R: Rules> Ledger<R> {
         for handover in &block.handovers {
             self.links.iter_mut().for_each(|link| link.keep_handover(handover));
         }
-        let mut inbox = vec![];
+        let most = block.proofs.iter().map(|it| it.proof().run.messages.len()).sum();
+        let mut inbox = Vec::with_capacity(most);
         for (proof, checked) in (0..).zip(&block.proofs) {
             let peer = checked.proof().certificate.checkpoint.source;
             let Ok(index) = self.link_index(peer) else { continue };
@@ -713,16 +720,32 @@ impl<R: Rules> Ledger<R> {
         self.revoked.advance(self.last.stamp);
         self.overtaken.advance(self.last.stamp);
         self.slots.advance(self.last.stamp, block.commands.len());
-        self.receipts.warm(block.commands.iter().flatten());
-        if self.has_sessions() {
-            self.sessions.warm(block.commands.iter().flatten().map(Verified::command));
-        }
         let attesters = self.attesters();
-        let judge = |(place, command)| self.judge(command, place, &attesters, context);
+        let judge = |(place, command)| {
+            ahead(place, block.commands.len(), 4, COMMANDS_AHEAD, |stage, it| {
+                self.warm_command(stage, &block.commands[it])
+            });
+            self.judge(command, place, &attesters, context)
+        };
         let verdicts = block.commands.iter().enumerate().map(judge);
         let verdicts = verdicts.map(|verdict| verdict.unwrap_or_else(Verdict::Refused)).collect();
         self.sessions.finish(&self.last, block.commands.len());
         verdicts
+    }
+
+    /// One stage of fetching what judging a command reads. Another thread has written the command itself.
+    #[inline(always)]
+    fn warm_command(&self, stage: usize, command: &Result<Verified, Refusal>) {
+        match (stage, command) {
+            (0, _) => table::prefetch(command),
+            (1, Ok(it)) => {
+                table::prefetch(it.command().action.instructions());
+                self.receipts.warm(it);
+            }
+            (2, Ok(it)) if self.has_sessions() => self.sessions.warm_index(it.command()),
+            (3, Ok(it)) if self.has_sessions() => self.sessions.warm_entry(it.command()),
+            _ => {}
+        }
     }
 
     fn has_sessions(&self) -> bool {
@@ -924,8 +947,12 @@ impl<R: Rules> Ledger<R> {
 
 /// Pairs the rules' outcomes with the commands that were new.
 fn receipts_of(verdicts: Vec<Verdict>, outcomes: Vec<Outcome>, now: &BlockInfo) -> Vec<Receipt> {
-    let mut outcomes = outcomes.into_iter();
     let receipt = |outcome| Receipt { block: now.number, stamp: now.stamp, outcome };
+    if outcomes.len() == verdicts.len() {
+        // All are new, as in most blocks. This builds each receipt in its place.
+        return outcomes.into_iter().map(receipt).collect();
+    }
+    let mut outcomes = outcomes.into_iter();
     let mut receipts: Vec<Receipt> = Vec::with_capacity(verdicts.len());
     for verdict in verdicts {
         receipts.push(match verdict {

@@ -4,6 +4,7 @@
 //! links, deadlines, resends and the operators' quorum. Its [`Rules`] do the rest. A proof's cursor,
 //! its effects and its replies all change in one call, which is why each message acts exactly once.
 
+mod ahead;
 mod attesters;
 mod backlog;
 mod certify;
@@ -38,6 +39,7 @@ mod timeline;
 mod totals;
 mod versions;
 
+pub use ahead::ahead;
 pub use certify::Certifiable;
 pub use checked::CheckedBlock;
 pub use conversion::{Conversion, Converting, Progress};

@@ -39,10 +39,20 @@ impl Sessions {
         self.entries.reindex().and(self.reviews.reindex())
     }
 
-    /// Fetches the entries of many commands at once, which is quicker than waiting for each in turn.
-    pub fn warm<'a>(&self, commands: impl Iterator<Item = &'a Command> + Clone) {
-        let barring = commands.flat_map(|it| Session::barring(&it.signer, it.request));
-        self.entries.warm(barring.map(|(session, _)| session));
+    /// Starts fetching where the entries that bear on `command` are listed.
+    #[inline]
+    pub fn warm_index(&self, command: &Command) {
+        let [(own, _), (later, _)] = Session::barring(&command.signer, command.request);
+        self.entries.warm_index(&own);
+        if command.action.has_orders() {
+            self.entries.warm_index(&later);
+        }
+    }
+
+    /// Starts fetching the entry of its own session, after [`warm_index`](Self::warm_index).
+    #[inline]
+    pub fn warm_entry(&self, command: &Command) {
+        self.entries.warm_row(&Session::of(&command.signer, command.request).0);
     }
 
     /// Only a trade that places or amends is ever barred, so a cancel always runs.

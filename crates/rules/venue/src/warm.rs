@@ -3,6 +3,7 @@
 //! The state is far larger than any cache, so execution would mostly wait for memory. Each step of an
 //! order needs the one before. So while one item runs, each of the next few follows one more pointer.
 
+pub(crate) use ledger::ahead;
 use wire::{Instruction, MarketId, OrderId, OrderRef, Price, Side, Size};
 
 use crate::parts::{Shared, Traders};
@@ -19,32 +20,6 @@ pub(crate) const SENDER_STAGES: usize = 5;
 
 /// An account with this many instructions has its short lists fetched whole, which saves looking at each instruction.
 const BATCH_MIN: usize = 4;
-
-/// Must be called before the item at each `place` of so many runs. Each item is then given to `warm` once for
-/// each of its `stages`, which are at most seven, with `gap` items running between one and the next.
-#[inline(always)]
-pub(crate) fn ahead(
-    place: usize,
-    count: usize,
-    stages: usize,
-    gap: usize,
-    mut warm: impl FnMut(usize, usize),
-) {
-    if place == 0 {
-        for stage in 0..stages {
-            (0..count.min((stages - stage) * gap)).for_each(|item| warm(stage, item));
-        }
-    }
-    // Written out, each call has a stage that the compiler knows.
-    macro_rules! each {
-        ($($stage:literal)*) => {$(
-            if $stage < stages && place + (stages - $stage) * gap < count {
-                warm($stage, place + (stages - $stage) * gap);
-            }
-        )*};
-    }
-    each!(0 1 2 3 4 5 6);
-}
 
 impl Shard<'_, '_> {
     /// One stage of warming an account for its `backlog`.

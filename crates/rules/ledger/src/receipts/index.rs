@@ -72,12 +72,14 @@ impl Index {
     }
 
     /// Every page that holds `request`, and very rarely another.
+    #[inline]
     pub fn candidates(&self, request: &Digest) -> impl Iterator<Item = PageId> {
         let (shard, tag) = self.locate(request);
         self.shards[shard].pages(tag).map(|page| self.pages[page as usize].0)
     }
 
     /// Starts fetching `request`'s place from memory.
+    #[inline]
     pub fn warm(&self, request: &Digest) {
         let (shard, tag) = self.locate(request);
         self.shards[shard].warm(tag);

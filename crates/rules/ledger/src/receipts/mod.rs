@@ -120,9 +120,10 @@ impl Receipts {
         }
     }
 
-    /// Fetches the index for many commands at once, which is quicker than waiting for each in turn.
-    pub fn warm<'a>(&self, commands: impl Iterator<Item = &'a Verified>) {
-        commands.for_each(|command| self.index.warm(&half(command.request())));
+    /// Starts fetching where the index has or would have `command`.
+    #[inline]
+    pub fn warm(&self, command: &Verified) {
+        self.index.warm(&half(command.request()));
     }
 
     /// Says whether the same command has been seen, or refuses it.
@@ -235,7 +236,10 @@ impl Receipts {
     }
 
     /// The entry for `request` that will be kept longest.
+    #[inline]
     fn look_up(&self, request: Digest) -> Option<Fresh> {
+        // Nearly every request is new.
+        self.index.candidates(&request).next()?;
         let known = self.index.candidates(&request).filter_map(|id| self.entry_in(id, request));
         known.max_by_key(|known| known.step)
     }

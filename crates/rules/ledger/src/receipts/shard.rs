@@ -55,10 +55,13 @@ impl Shard {
         (0..count).map(move |step| home.wrapping_add(step) & (count - 1))
     }
 
+    /// A search often goes on to a second bucket.
+    #[inline]
     pub fn warm(&self, tag: u32) {
-        self.probe(tag).take(1).for_each(|place| table::prefetch(&self.buckets[place]));
+        self.probe(tag).take(2).for_each(|place| table::prefetch(&self.buckets[place]));
     }
 
+    #[inline]
     pub fn pages(&self, tag: u32) -> impl Iterator<Item = u32> {
         let (mut buckets, mut goes_on) = (self.probe(tag).map(|place| &self.buckets[place]), true);
         let searched = std::iter::from_fn(move || {
