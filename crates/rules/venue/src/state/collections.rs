@@ -89,6 +89,13 @@ impl<T, const N: usize> Inline<T, N> {
         Self(SmallVec::with_capacity(capacity))
     }
 
+    pub fn of(items: &[T]) -> Self
+    where
+        T: Copy,
+    {
+        Self(SmallVec::from_slice(items))
+    }
+
     /// Doubling would waste a third of the venue's memory, so it grows by a quarter.
     pub fn insert(&mut self, index: usize, item: T) {
         if self.0.len() == self.0.capacity() {
