@@ -82,8 +82,10 @@ impl Rules for Venue {
         self.allowance.end_block(&mut context.work);
         context.work.arrears = self.arrears();
         context.runner.end_block();
-        // Feeds keep the list. A long one shrinks in its place.
-        context.events.shrink_to_fit();
+        // A slow reader keeps many lists, but shrinking one costs about as much as an order.
+        if context.events.len() < context.events.capacity() / 2 {
+            context.events.shrink_to_fit();
+        }
         outcomes
     }
 
