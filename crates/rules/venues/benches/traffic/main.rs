@@ -1,6 +1,6 @@
 //! The venue on generated traffic: how long its blocks, the ledger's frame and cuts take.
 //!
-//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|ten-makers|falls|makers|mass-cancel] [SCALE] [v5]`. The scale multiplies the
+//! `cargo bench -p tidewater-venues -- [tour|cascade|worst-day|ten-makers|falls|makers|mass-cancel] [SCALE] [v5|v6]`. The scale multiplies the
 //! traders and the rates. Blocks are a millisecond apart, every price moves five times a second, and
 //! a cut is made each second. Times are the thread's processor time, so that a busy machine adds
 //! little to them. Builds with the same rules print the same digest of all events and results.
@@ -9,7 +9,7 @@
 //! blocks that long, as a leader does when execution is behind. The scenario `loading` times a restart.
 //! `shards=N` divides every phase without threads, so that a profile shows what is serial.
 //! `fine` makes ticks a hundredth as wide, so that a busy book has thousands of levels, as a dear market's has.
-//! `v5` runs the frozen rules of version 5. The scenario `activation` times the move from those to version 6.
+//! `v5` and `v6` run the rules of those versions. The scenario `activation` times the move from the one to the other.
 //! `save=FILE` writes part of `worst-day`'s late crash, and `replay=FILE` times that again.
 
 mod activation;
@@ -48,6 +48,7 @@ fn main() -> Result<(), String> {
             ("loading", _) => scenario = loading::run,
             ("fine", _) => crowd::TICK.store(100, Relaxed),
             ("v5", _) => version = Version::V5,
+            ("v6", _) => version = Version::V6,
             (named, _) if let Some(count) = named.strip_prefix("threads=") => {
                 let count =
                     count.parse().map_err(|_| format!("{count} is no number of threads"))?;
