@@ -832,9 +832,9 @@ impl<R: Rules> Ledger<R> {
             return Err(Refusal::OutcomeForgotten);
         }
         // In a version's first block, some replicas have converted the rules' state and others have not.
-        let stake = if context.upgraded_from.is_some() { 0 } else { self.rules.stake(command) };
+        let stake = || if context.upgraded_from.is_some() { 0 } else { self.rules.stake(command) };
         let is_due = command.deadline <= self.last.stamp.after(DEADLINE_MAX);
-        match is_due || self.slots.take(command, stake) {
+        match is_due || self.slots.take(command, stake()) {
             true => Ok(()),
             false => Err(Refusal::DeadlineTooFar { limit: DEADLINE_MAX }),
         }
