@@ -4,6 +4,8 @@
 //! oldest command is. [`Weights`] picks between the senders of a kind. An order may be shed from any
 //! place in its sender's queue.
 
+mod waits;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::{HashMap, HashSet};
@@ -12,6 +14,7 @@ use strum::VariantArray;
 pub use wire::CommandKind as Kind;
 
 use crate::weights::{Place, Trader, Turn, Weights};
+use waits::Waits;
 
 /// This many senders at the front of each kind are about to run, so their oldest orders are not shed early.
 const NEXT_UP: usize = 4;
@@ -64,10 +67,10 @@ pub struct Senders<T> {
     least_served: u64,
     /// What a cancel's step costs, which is more while most are [void](crate::voids).
     pub cancel_cost: u64,
-    /// The commands that may be shed, by their time and number.
-    orders: BTreeMap<(u64, u64), usize>,
+    /// The commands that may be shed.
+    orders: Waits,
     /// The same for closes that have been kept from that.
-    kept_closes: BTreeMap<(u64, u64), usize>,
+    kept_closes: Waits,
     /// A cancel adds this much to the wait of the orders that hold it up.
     haste: u64,
     pushed: u64,
@@ -114,8 +117,8 @@ impl<T> Default for Senders<T> {
             served: [0; KINDS],
             least_served: 0,
             cancel_cost: Kind::Cancel.cost(),
-            orders: BTreeMap::new(),
-            kept_closes: BTreeMap::new(),
+            orders: Waits::default(),
+            kept_closes: Waits::default(),
             haste: 0,
             pushed: 0,
             waits_from: 0,
@@ -155,7 +158,7 @@ impl<T> Senders<T> {
 
     /// Since when the oldest order that may be shed has waited.
     pub fn oldest(&self) -> Option<u64> {
-        self.orders.first_key_value().map(|((since, _), _)| *since)
+        self.orders.oldest()
     }
 
     /// Orders that are pushed from now on count no wait before that `time`.
@@ -176,7 +179,7 @@ impl<T> Senders<T> {
         self.bytes[kind] += ticket.bytes;
         self.connection_bytes.entry(sender.0).or_default()[kind] += ticket.bytes;
         self.steps[ticket.served_as as usize] += ticket.steps;
-        self.orders.extend(ticket.waits_since.map(|since| ((since, number), id)));
+        ticket.waits_since.inspect(|since| self.orders.insert(id, *since));
         let at = *self.queue_of.entry(sender).or_insert_with(|| {
             let (bytes, place, kept_close, last_cancel) = Default::default();
             self.queues.insert(Queue {
@@ -199,23 +202,28 @@ impl<T> Senders<T> {
         }
         if ticket.kind == Kind::Cancel {
             self.queues[at].last_cancel = number;
-            self.queues[at].kept_close = None;
-            self.make_way(earlier);
+            let kept_close = self.queues[at].kept_close.take();
+            self.make_way(earlier, kept_close);
         }
     }
 
     /// Hastens the orders between a new cancel and its sender's previous one, starting at the `newest`.
-    fn make_way(&mut self, mut newest: Option<usize>) {
+    /// Its sender's `kept_close` is among them, and is kept no longer.
+    fn make_way(&mut self, mut newest: Option<usize>, kept_close: Option<usize>) {
+        if self.haste == 0 && kept_close.is_none() {
+            return;
+        }
         while let Some(id) = newest
-            && let Command { number, ticket, earlier, .. } = &mut self.commands[id]
+            && let Command { ticket, earlier, .. } = &mut self.commands[id]
             && ticket.kind != Kind::Cancel
         {
             if let Some(since) = &mut ticket.waits_since
-                && (self.kept_closes.remove(&(*since, *number)).is_some() || self.haste > 0)
+                && let is_kept = kept_close == Some(id)
+                && (is_kept || self.haste > 0)
             {
-                self.orders.remove(&(*since, *number));
+                if is_kept { &mut self.kept_closes } else { &mut self.orders }.remove(id, *since);
                 *since = since.saturating_sub(self.haste);
-                self.orders.insert((*since, *number), id);
+                self.orders.insert(id, *since);
             }
             newest = *earlier;
         }
@@ -297,20 +305,20 @@ impl<T> Senders<T> {
     /// Takes out the oldest orders that have waited since before `late`. Each sender's first close, and an
     /// order that is about to run, go only if they have waited since before `too_late`.
     pub fn shed(&mut self, late: u64, too_late: u64) -> Vec<(Sender, T)> {
-        let old = self.kept_closes.range(..(too_late, 0)).chain(self.orders.range(..(late, 0)));
-        let old = Vec::from_iter(old.take(SHED_AT_ONCE).map(|(at, by)| (*at, *by)));
+        let old = self.kept_closes.before(too_late).chain(self.orders.before(late));
+        let old = Vec::from_iter(old.take(SHED_AT_ONCE));
         if old.is_empty() {
             return vec![];
         }
         let first = self.weights.iter().flat_map(|it| it.first_senders().take(NEXT_UP));
         let (next_up, mut shed) = (Vec::from_iter(first.map(|it| self.queues[it].first)), vec![]);
-        for ((since, number), id) in old {
+        for (since, id) in old {
             let command = &self.commands[id];
             let queue = &mut self.queues[command.queue];
             if since >= too_late && queue.may_keep(command) {
                 queue.kept_close = Some(id);
-                self.kept_closes.insert((since, number), id);
-                self.orders.remove(&(since, number));
+                self.kept_closes.insert(id, since);
+                self.orders.remove(id, since);
             } else if since < too_late || !next_up.contains(&id) {
                 let (ticket, command) = self.remove(id, false);
                 shed.push((ticket.sender, command));
@@ -321,7 +329,7 @@ impl<T> Senders<T> {
 
     /// Whether more orders have waited since before `late` than [`shed`](Self::shed) would spare.
     pub fn has_more_to_shed(&self, late: u64) -> bool {
-        self.orders.range(..(late, 0)).nth(KINDS * NEXT_UP).is_some()
+        self.orders.before(late).nth(KINDS * NEXT_UP).is_some()
     }
 
     /// Gives `connection` no turns until it is resumed. Returns whether that is a change.
@@ -366,8 +374,7 @@ impl<T> Senders<T> {
     }
 
     fn remove(&mut self, id: usize, is_served: bool) -> (Ticket, T) {
-        let Command { number, ticket, queue: at, earlier, later, command } =
-            self.commands.remove(id);
+        let Command { ticket, queue: at, earlier, later, command, .. } = self.commands.remove(id);
         let (queue, kind) = (&mut self.queues[at], ticket.kind as usize);
         queue.bytes[kind] -= ticket.bytes;
         let was_kept = queue.kept_close.take_if(|kept| *kept == id).is_some();
@@ -387,7 +394,7 @@ impl<T> Senders<T> {
             }
         }
         let by_time = if was_kept { &mut self.kept_closes } else { &mut self.orders };
-        ticket.waits_since.inspect(|since| _ = by_time.remove(&(*since, number)));
+        ticket.waits_since.inspect(|since| by_time.remove(id, *since));
         self.bytes[kind] -= ticket.bytes;
         self.steps[ticket.served_as as usize] -= ticket.steps;
         let connection = ticket.sender.0;

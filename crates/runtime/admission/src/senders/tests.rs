@@ -145,7 +145,7 @@ fn a_cancel_overtakes_other_signers_orders_and_never_its_own() {
     assert_eq!(drain(&mut senders, Kind::Order), ["Xao1"]);
     assert_eq!(drain(&mut senders, Kind::Cancel), ["Xac1"]);
     assert_eq!(drain(&mut senders, Kind::Order), ["Xao1"]);
-    assert!(senders.bytes() == 0 && senders.queues.is_empty() && senders.orders.is_empty());
+    assert!(senders.bytes() == 0 && senders.queues.is_empty() && senders.oldest().is_none());
     assert!(senders.connection_bytes.is_empty() && senders.next_kind(|_| true).is_none());
 }
 
@@ -253,5 +253,5 @@ fn whatever_happens_each_command_leaves_once_and_those_served_keep_their_senders
         }
     }
     assert!(waiting.is_empty() && senders.bytes() == 0 && senders.steps == [0; KINDS]);
-    assert!(senders.orders.is_empty() && senders.kept_closes.is_empty());
+    assert!(senders.oldest().is_none() && senders.kept_closes.oldest().is_none());
 }
