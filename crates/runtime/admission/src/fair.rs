@@ -51,11 +51,14 @@ impl<K: Copy> Schedule<K> {
         slot
     }
 
-    pub fn remove(&mut self, slot: Slot) {
-        match self.is_first(slot) {
+    /// Says whether it was first.
+    pub fn remove(&mut self, slot: Slot) -> bool {
+        let was_first = self.is_first(slot);
+        match was_first {
             true => self.first = self.rest.pop_first(),
             false => _ = self.rest.remove(&slot),
         }
+        was_first
     }
 
     pub fn first(&self) -> Option<(Slot, K)> {

@@ -45,8 +45,10 @@ pub struct Weights {
     /// It has places in `flows`.
     schedule: Schedule<usize>,
     flows: Slab<Flow>,
-    flow_of: HashMap<(u64, Payer), usize>,
-    payers: HashMap<Payer, Usage>,
+    /// By connection and place in `usages`, the flows that began while their payer had another.
+    other_flows: HashMap<(u64, usize), usize>,
+    usages: Slab<Usage>,
+    usage_of: HashMap<Payer, usize>,
     payers_max: usize,
     waiting: Totals,
 }
@@ -55,17 +57,21 @@ pub struct Weights {
 struct Flow {
     connection: u64,
     payer: Payer,
+    /// Its payer's place in `usages`.
+    usage: usize,
     signers: Schedule<usize>,
     slot: Option<Slot>,
     /// Where its last turn ended.
     finish: VirtualTime,
 }
 
-#[derive(Default)]
 struct Usage {
+    payer: Payer,
     /// Where its confirmed turns end, over all connections.
     finish: VirtualTime,
     flows: usize,
+    /// Most payers have only this one, which is then found without a search.
+    first_flow: Option<usize>,
     credit: u64,
 }
 
@@ -88,6 +94,8 @@ pub struct Place {
 #[derive(Clone, Copy)]
 pub struct Turn {
     payer: Payer,
+    /// Its payer's place in `usages`, unless that payer has been forgotten since.
+    usage: usize,
     start: VirtualTime,
     length: VirtualTime,
 }
@@ -150,41 +158,60 @@ impl Weights {
         self.schedule.senders().filter_map(|id| Some(self.flows[id].signers.first()?.1))
     }
 
-    /// Queues a sender for a command of that many `steps`. If it has just been `served`, the new turn
-    /// starts where that one ended.
+    /// Queues a sender for a command of that many `steps`. It gives up its `old` place here, if it has one.
+    /// If it has just been served there, the new turn starts where that one ended.
     pub fn join(
         &mut self,
         (connection, sender): (u64, usize),
         trader: Option<Trader>,
         steps: usize,
-        served: Option<Place>,
+        old: Option<(Place, bool)>,
     ) -> Place {
         let payer = Payer::of(connection, trader);
-        let id = *self.flow_of.entry((connection, payer)).or_insert_with(|| {
-            let usage = self.payers.entry(payer).or_default();
-            usage.flows += 1;
-            if usage.flows == 1 {
-                usage.credit = credit_of(trader);
-                self.waiting.credit += u128::from(usage.credit);
-                *self.waiting.count_of(payer) += 1;
-            }
-            let signers = Schedule::default();
-            self.flows.insert(Flow { connection, payer, signers, slot: None, finish: 0 })
-        });
-        let flow = &mut self.flows[id];
-        let after = served.filter(|it| it.flow == id).map_or(0, |it| it.slot.finish);
-        let slot = flow.signers.insert(sender, after, steps as VirtualTime * STEP);
-        if flow.signers.is_first(slot) {
+        let stays = old.filter(|(place, _)| self.flows[place.flow].payer == payer);
+        let id = stays.map_or_else(|| self.flow_for(connection, trader), |(place, _)| place.flow);
+        let signers = &mut self.flows[id].signers;
+        let was_next = stays.is_some_and(|(place, _)| signers.remove(place.slot));
+        let after = stays.filter(|(_, was_served)| *was_served).map_or(0, |it| it.0.slot.finish);
+        let slot = signers.insert(sender, after, steps as VirtualTime * STEP);
+        if was_next || signers.is_first(slot) {
             self.reschedule(id);
         }
+        old.filter(|_| stays.is_none()).inspect(|(place, _)| self.leave(*place));
         Place { flow: id, slot }
     }
 
+    /// The flow of a trader on a connection, which begins if there is none.
+    fn flow_for(&mut self, connection: u64, trader: Option<Trader>) -> usize {
+        let payer = Payer::of(connection, trader);
+        let at = self.usage_for(payer);
+        let usage = &mut self.usages[at];
+        let other = || self.other_flows.get(&(connection, at)).copied();
+        let own = usage.first_flow.filter(|id| self.flows[*id].connection == connection);
+        if let Some(id) = own.or_else(|| (usage.flows > 0).then(other)?) {
+            return id;
+        }
+        let signers = Schedule::default();
+        let id = (self.flows)
+            .insert(Flow { connection, payer, usage: at, signers, slot: None, finish: 0 });
+        usage.flows += 1;
+        if usage.flows == 1 {
+            (usage.first_flow, usage.credit) = (Some(id), credit_of(trader));
+            self.waiting.credit += u128::from(usage.credit);
+            *self.waiting.count_of(payer) += 1;
+        } else {
+            self.other_flows.insert((connection, at), id);
+        }
+        id
+    }
+
+    fn usage_for(&mut self, payer: Payer) -> usize {
+        let new = Usage { payer, finish: 0, flows: 0, first_flow: None, credit: 0 };
+        *self.usage_of.entry(payer).or_insert_with(|| self.usages.insert(new))
+    }
+
     pub fn leave(&mut self, place: Place) {
-        let flow = &mut self.flows[place.flow];
-        let was_next = flow.signers.is_first(place.slot);
-        flow.signers.remove(place.slot);
-        if was_next {
+        if self.flows[place.flow].signers.remove(place.slot) {
             self.reschedule(place.flow);
         }
     }
@@ -194,7 +221,7 @@ impl Weights {
         loop {
             let (slot, id) = self.schedule.first()?;
             let flow = &self.flows[id];
-            if self.payers[&flow.payer].finish <= slot.start {
+            if self.usages[flow.usage].finish <= slot.start {
                 return flow.signers.first().map(|(_, sender)| sender);
             }
             // Its payer has since been charged for work on another connection, or for matching.
@@ -212,12 +239,14 @@ impl Weights {
         let length = (finish - start) * work / (work + MATCHING_ASSUMED);
         flow.finish = start + length;
         self.schedule.advance(start, divide(work, self.waiting.weight()));
-        Turn { payer: flow.payer, start, length }
+        Turn { payer: flow.payer, usage: flow.usage, start, length }
     }
 
     /// Counts a turn against its payer, on all connections.
-    pub fn confirm(&mut self, Turn { payer, start, length }: Turn) {
-        let usage = self.payers.entry(payer).or_default();
+    pub fn confirm(&mut self, Turn { payer, usage, start, length }: Turn) {
+        let is_kept = self.usages.get(usage).is_some_and(|it| it.payer == payer);
+        let at = if is_kept { usage } else { self.usage_for(payer) };
+        let usage = &mut self.usages[at];
         usage.finish = usage.finish.max(start) + length;
     }
 
@@ -230,15 +259,16 @@ impl Weights {
     pub fn charge(&mut self, connection: u64, trader: Option<Trader>, steps: usize) {
         let (payer, work) = (Payer::of(connection, trader), steps as VirtualTime * STEP);
         let length = divide(work, self.waiting.weight_of(payer, credit_of(trader)));
-        self.confirm(Turn { payer, start: self.schedule.earliest(), length });
+        let usage = self.usage_for(payer);
+        self.confirm(Turn { payer, usage, start: self.schedule.earliest(), length });
     }
 
     /// Gives a flow the slot for its next signer, or ends it if it has none.
     fn reschedule(&mut self, id: usize) {
         let flow = &mut self.flows[id];
-        let (connection, payer) = (flow.connection, flow.payer);
-        let usage = self.payers.get_mut(&payer).expect("it has a flow");
-        flow.slot.take().inspect(|slot| self.schedule.remove(*slot));
+        let (connection, payer, at) = (flow.connection, flow.payer, flow.usage);
+        let usage = &mut self.usages[at];
+        flow.slot.take().inspect(|slot| _ = self.schedule.remove(*slot));
         if let Some((Slot { start, finish, .. }, _)) = flow.signers.first() {
             let length = divide(
                 finish - start + MATCHING_ASSUMED,
@@ -248,15 +278,24 @@ impl Weights {
             return;
         }
         self.flows.remove(id);
-        self.flow_of.remove(&(connection, payer));
+        if usage.first_flow.take_if(|first| *first == id).is_none() {
+            self.other_flows.remove(&(connection, at));
+        }
         usage.flows -= 1;
         if usage.flows == 0 {
             self.waiting.credit -= u128::from(usage.credit);
             *self.waiting.count_of(payer) -= 1;
         }
-        if self.payers.len() > self.payers_max {
-            self.payers.retain(|_, it| it.flows > 0 || it.finish > self.schedule.earliest());
-            self.payers_max = PAYERS_KEPT.max(2 * self.payers.len());
+        if self.usages.len() > self.payers_max {
+            self.usage_of.retain(|_, at| {
+                let usage = &self.usages[*at];
+                let is_kept = usage.flows > 0 || usage.finish > self.schedule.earliest();
+                if !is_kept {
+                    self.usages.remove(*at);
+                }
+                is_kept
+            });
+            self.payers_max = PAYERS_KEPT.max(2 * self.usages.len());
         }
     }
 }

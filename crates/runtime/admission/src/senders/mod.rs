@@ -411,11 +411,12 @@ impl<T> Senders<T> {
         let queue = &mut self.queues[at];
         let ticket = &self.commands[queue.first].ticket;
         let (old, kind) = (queue.place, queue.kind_of(ticket));
-        let served = old.filter(|(it, _)| was_served && *it == kind).map(|(_, place)| place);
-        // It joins before it leaves, or its flow would end, and forget the turns that it has had.
         let (sender, weights) = ((ticket.sender.0, at), &mut self.weights[kind as usize]);
-        queue.place = Some((kind, weights.join(sender, queue.trader, ticket.steps, served)));
-        old.inspect(|(kind, place)| self.weights[*kind as usize].leave(*place));
+        let own = old.filter(|(it, _)| *it == kind).map(|(_, place)| (place, was_served));
+        queue.place = Some((kind, weights.join(sender, queue.trader, ticket.steps, own)));
+        if let Some((left, place)) = old.filter(|(it, _)| *it != kind) {
+            self.weights[left as usize].leave(place);
+        }
     }
 }
 
