@@ -61,7 +61,7 @@ impl Shedding {
 
     /// No order waits. If some have just been refused, a longer wait would have let them run.
     pub fn drained(&mut self, now: u64) {
-        if std::mem::take(&mut self.has_shed) && self.wait_max() < WAIT_MAX {
+        if std::mem::take(&mut self.has_shed) && self.is_lasting() {
             self.doublings += 1;
             self.refusals = Some((now, now));
         }
@@ -70,6 +70,11 @@ impl Shedding {
     /// Whether orders are being refused.
     pub fn is_on(&self) -> bool {
         self.refusals.is_some()
+    }
+
+    /// Whether overload has lasted, so that an order's wait is shorter than usual.
+    pub fn is_lasting(&self) -> bool {
+        self.wait_max() < WAIT_MAX
     }
 
     /// How long an order may wait for its check.
