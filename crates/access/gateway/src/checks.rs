@@ -19,6 +19,9 @@ use wire::{Refusal, Signed, Verified};
 /// The most signatures that are checked together, and the most such batches at once.
 const BATCH_MAX: usize = 128;
 const BATCHES_MAX: usize = 4;
+/// Another batch starts only if this many wait for each that is running. A signature costs twice as much
+/// in a batch of two, so checks get cheaper just when they are slow.
+const BATCH_MIN: usize = 16;
 
 pub(crate) type Checked<T> = Vec<(T, Result<Verified, Refusal>)>;
 
@@ -61,7 +64,9 @@ impl<T: Send + 'static> Checks<T> {
 
     /// The verdicts of the next batch. Poll it again after adding a command.
     pub fn poll_next(&mut self, context: &mut Context) -> Poll<Checked<T>> {
-        while !self.waiting.is_empty() && self.batches.len() < BATCHES_MAX {
+        while self.batches.len() < BATCHES_MAX
+            && self.waiting.len() > self.batches.len() * BATCH_MIN
+        {
             self.start_batch();
         }
         let Poll::Ready(Some(checked)) = self.batches.poll_next_unpin(context) else {
