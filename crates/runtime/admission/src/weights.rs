@@ -192,8 +192,14 @@ impl Weights {
             return id;
         }
         let signers = Schedule::default();
-        let id = (self.flows)
-            .insert(Flow { connection, payer, usage: at, signers, slot: None, finish: 0 });
+        let id = (self.flows).insert(Flow {
+            connection,
+            payer,
+            usage: at,
+            signers,
+            slot: None,
+            finish: 0,
+        });
         usage.flows += 1;
         if usage.flows == 1 {
             (usage.first_flow, usage.credit) = (Some(id), credit_of(trader));

@@ -48,12 +48,11 @@ impl Default for Windows {
 }
 
 impl Windows {
-    /// Whether an order may go on to the queue. Its `sender` is asked for only in overload.
-    pub fn admits(&self, sender: impl FnOnce() -> Sender, now: u64) -> bool {
+    /// Whether an order of this `sender` may go on to the queue.
+    pub fn admits(&self, sender: Sender, now: u64) -> bool {
         if now >= self.apply_until.load(Relaxed) {
             return true;
         }
-        let sender = sender();
         let mut place = self.place_of(sender).lock();
         let Some(window) = place.as_mut().filter(|it| it.sender == sender && now < it.ends_at)
         else {
@@ -120,7 +119,7 @@ mod tests {
     /// How many of a hundred orders are let in while the queue stands.
     fn admitted(windows: &Windows, sender: Sender, now: u64) -> usize {
         windows.apply(now);
-        (0..100).filter(|_| windows.admits(|| sender, now)).count()
+        (0..100).filter(|_| windows.admits(sender, now)).count()
     }
 
     #[test]
@@ -144,8 +143,8 @@ mod tests {
         windows.shed(in_its_place, 1);
         let senders = [BUSY, in_its_place, (2, 2), (1, 4)];
         assert_eq!(senders.map(|it| admitted(&windows, it, 1)), [0, 100, 100, 100]);
-        assert!(windows.admits(|| BUSY, 1 + APPLY_FOR));
+        assert!(windows.admits(BUSY, 1 + APPLY_FOR));
         windows.lift();
-        assert!(windows.admits(|| BUSY, 2));
+        assert!(windows.admits(BUSY, 2));
     }
 }

@@ -95,6 +95,11 @@ impl Rig {
         self.machines.iter().cycle().skip(self.leader + 1).take(KEYS - 1)
     }
 
+    /// Changes what a step takes on all of the venue's machines.
+    pub fn set_step_time(&self, time: Duration) {
+        self.machines.iter().for_each(|it| it.set_step_time(time));
+    }
+
     pub fn start_relay(&mut self) {
         let relay = relay::run(self.relay.0.start(), relay::Config::new(self.deployment.clone()));
         self.relay.1 = Some(tokio::spawn(async { panic!("the relay stopped: {:?}", relay.await) }));

@@ -108,6 +108,23 @@ fn a_backlog_that_drains_within_a_second_sheds_nothing() {
 }
 
 #[test]
+fn until_overload_has_lasted_only_an_order_that_has_waited_a_second_is_shed() {
+    simulate(async |rig, traders| {
+        let offered = offer(rig, traders, 1, 2_400).await;
+        rig.set_step_time(2 * STEP);
+        let recovering = async {
+            sleep(millis(2_400)).await;
+            rig.set_step_time(STEP);
+        };
+        let (answers, ()) = tokio::join!(offered, recovering);
+        let shed = Vec::from_iter(answers.iter().filter(|it| !it.has_run).map(|it| it.wait));
+        let early = shed.iter().filter(|wait| **wait < millis(1_000)).count();
+        println!("SHED {} of {}", shed.len(), answers.len());
+        assert!(!shed.is_empty() && early == 0, "{early} of {}", shed.len());
+    });
+}
+
+#[test]
 fn a_load_that_was_served_before_an_overload_is_served_after_it() {
     simulate(async |rig, traders| {
         let (connection, ann) = (rig.connect().await, &traders[0]);

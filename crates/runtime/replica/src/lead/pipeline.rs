@@ -19,6 +19,7 @@ use wire::{Action, Command, LedgerId, Refusal, Signed, Stamp, Verified};
 
 use super::Submission;
 use super::revoking::Revoker;
+use super::submission::COMMAND_BYTES_PER_STEP;
 use super::traders::Traders;
 use crate::attest::{Asked, HalfSigned};
 use crate::connection::{Connection, Reply};
@@ -58,9 +59,6 @@ const BATCH_BYTES_MAX: usize = BATCH_COMMANDS_MAX * COMMAND_BYTES_PER_STEP;
 /// A command counts once more for each step beyond these. So the batches that are running hold little
 /// work, even while its cost is misjudged.
 const SHORT_COMMAND_STEPS: usize = 12;
-/// A long command counts a step for each this many bytes, which bounds a block's size. A single
-/// order is just under it.
-pub const COMMAND_BYTES_PER_STEP: usize = 256;
 /// Two batches of each kind may always be checked ahead.
 const CHECKED_STEPS_MIN: usize = 2 * BATCH_COMMANDS_MAX;
 /// Turns put quiet accounts first in a batch, and so many of each kind then pass the checked commands that

@@ -56,7 +56,7 @@ pub struct Services {
 }
 
 impl Services {
-    async fn submit(&self, commands: Vec<lead::Submission>) {
+    async fn submit(&self, commands: lead::Submissions) {
         self.forwarding.note_call();
         _ = self.lead.commands.send(commands).await;
     }
