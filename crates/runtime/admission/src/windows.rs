@@ -66,7 +66,7 @@ impl Windows {
         true
     }
 
-    /// The queue is crowded, and is shedding.
+    /// The queue is crowded, in lasting overload.
     pub fn apply(&self, now: u64) {
         self.apply_until.store(now + APPLY_FOR, Relaxed);
     }

@@ -447,8 +447,8 @@ fn blocks_grow_while_orders_are_late_if_each_has_a_cost_of_its_own() {
         }
         (governor.due(demand, 20_000_000).unwrap() - 20_000_000 + 50) / 100 * 100
     };
-    assert_eq!([0.0, 0.5, 1.0].map(|lateness| gap(150, lateness)), [2_000, 3_500, 7_000]);
-    assert_eq!([10, 50].map(|block_cost| gap(block_cost, 1.0)), [2_000, 3_200]);
+    assert_eq!([0.0, 0.8, 1.0].map(|lateness| gap(150, lateness)), [2_000, 2_400, 3_000]);
+    assert_eq!([10, 40].map(|block_cost| gap(block_cost, 1.0)), [2_000, 2_600]);
 }
 
 #[test]
