@@ -75,6 +75,6 @@ pub(crate) fn events(bytes: &[u8]) {
 
 pub(crate) fn event_examples() -> Vec<Vec<u8>> {
     let (at, effects) = busy_block();
-    let block = |effects| encode(&feeds::Encoder::default().encode(at, Stamp(0), effects));
+    let block = |effects| encode(&feeds::Encoder::default().encode(at, Stamp(0), effects).group());
     vec![block(&effects), block(&Effects::default())]
 }

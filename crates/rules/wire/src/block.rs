@@ -167,12 +167,19 @@ impl BorshDeserialize for Block {
     }
 }
 
-/// Effects are always written in the layout of version 2, whatever their block's version.
+impl Effects {
+    /// What is encoded before the events, and after them. Effects are always written in the layout of
+    /// version 2, whatever their block's version.
+    pub fn around_events(&self) -> (impl BorshSerialize, impl BorshSerialize) {
+        let Self { previous, receipts, deliveries, events: _, sent } = self;
+        ((VERSION_MARKER, Version::V2, previous, receipts, deliveries), sent)
+    }
+}
+
 impl BorshSerialize for Effects {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { previous, receipts, deliveries, events, sent } = self;
-        Version::V2.write(VERSION_MARKER, writer)?;
-        BorshSerialize::serialize(&(previous, receipts, deliveries, events, sent), writer)
+        let (before, after) = self.around_events();
+        BorshSerialize::serialize(&(before, &self.events, after), writer)
     }
 }
 

@@ -323,6 +323,18 @@ impl Topic {
     }
 }
 
+/// Whose feeds carry an event.
+#[derive(Clone, Copy)]
+pub enum Readers<'a> {
+    /// Those of [`Topic::Account`] and of [`Topic::Collateral`].
+    Owner(&'a Key),
+    /// Only those of [`Topic::Account`].
+    Trader(&'a Key),
+    /// Those of a topic that names no account.
+    Public(Topic),
+    Nobody,
+}
+
 impl Event {
     /// Whether a history needs this event. What an order causes without trading must never count,
     /// since it costs nothing and would be kept for good.
@@ -350,8 +362,22 @@ impl Event {
 
     /// The feeds that carry this event.
     pub fn topics(&self) -> impl Iterator<Item = Topic> + use<> {
+        let topics = match self.readers() {
+            Readers::Owner(&account) => {
+                [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
+            }
+            Readers::Trader(&account) => [Some(Topic::Account { account }), None],
+            Readers::Public(topic) => [Some(topic), None],
+            Readers::Nobody => [None, None],
+        };
+        topics.into_iter().flatten()
+    }
+
+    /// The same, without copying a key.
+    #[inline]
+    pub fn readers(&self) -> Readers<'_> {
         use Event::*;
-        let topics = match *self {
+        match self {
             Balance { owner: account, .. }
             | Lien { lien: crate::Lien { owner: account, .. }, .. }
             | Paid { to: account, .. }
@@ -369,34 +395,34 @@ impl Event {
             | Seizure { account, .. }
             | SeizureSettled { account, .. }
             | HeldSettled { account, .. }
-            | Payout { account, .. } => {
-                [Some(Topic::Account { account }), Some(Topic::Collateral { account })]
-            }
+            | Payout { account, .. } => Readers::Owner(account),
+            Gate { entry } => entry.owner.as_ref().map_or(Readers::Nobody, Readers::Owner),
             Order { account, .. }
             | OrdersVoided { account, .. }
             | BracketLeg { account, .. }
             | GroupCancelled { account, .. }
             | GroupProtected { account, .. }
-            | Fill { account, .. } => [Some(Topic::Account { account }), None],
-            Level { market, .. } => [Some(Topic::Book { market }), None],
-            Trade { market, .. } => [Some(Topic::Trades { market }), None],
-            WriteDown { .. } | Repayment { .. } | Correction { .. } => [None, None],
+            | Fill { account, .. } => Readers::Trader(account),
+            &Level { market, .. } => Readers::Public(Topic::Book { market }),
+            &Trade { market, .. } => Readers::Public(Topic::Trades { market }),
             Prices { .. }
             | Funding { .. }
             | Doubt { .. }
             | PriceHeldBack { .. }
-            | Paused { .. } => [Some(Topic::Prices), None],
-            SupplyCap { .. } | OutflowLimit { .. } | Grace { .. } | Settlement { .. } => {
-                [None, None]
-            }
-            Frozen { .. } | Restated { .. } | Bound { .. } => [Some(Topic::Links), None],
-            Pool { .. } | Operated { .. } | Restored { .. } => [None, None],
-            Gate { ref entry } => [
-                entry.owner.map(|account| Topic::Account { account }),
-                entry.owner.map(|account| Topic::Collateral { account }),
-            ],
-            GateMoved { .. } | WriteDownPassed { .. } => [None, None],
-        };
-        topics.into_iter().flatten()
+            | Paused { .. } => Readers::Public(Topic::Prices),
+            Frozen { .. } | Restated { .. } | Bound { .. } => Readers::Public(Topic::Links),
+            WriteDown { .. }
+            | Repayment { .. }
+            | Correction { .. }
+            | SupplyCap { .. }
+            | OutflowLimit { .. }
+            | Grace { .. }
+            | Settlement { .. }
+            | Pool { .. }
+            | Operated { .. }
+            | Restored { .. }
+            | GateMoved { .. }
+            | WriteDownPassed { .. } => Readers::Nobody,
+        }
     }
 }

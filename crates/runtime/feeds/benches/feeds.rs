@@ -8,7 +8,7 @@ use std::time::Duration;
 use cpu_time::ThreadTime;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_feeds::{Encoder, FeedId, Hub, Opening, Outlet};
+use tidewater_feeds::{Activity, Encoder, FeedId, Hub, Opening, Outlet};
 use tokio::sync::Semaphore;
 use wire::stream::Resume;
 use wire::*;
@@ -118,9 +118,11 @@ fn resume_all(hub: &mut Hub<Sink>, sink: &Sink, block: u64) -> (Duration, Durati
 
 fn main() {
     let (mut hub, sink) = (Hub::new(LedgerId::VENUE, Protocol::default()), Sink::default());
-    hub.track_activity();
+    let activity = Arc::<Activity>::default();
+    hub.consult(activity.clone());
     let (mut random, mut encoder) = (ChaCha8Rng::seed_from_u64(1), Encoder::default());
-    let (mut encoding, mut sending, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
+    let ([mut encoding, mut grouping, mut noting, mut sending], mut bytes) =
+        ([Duration::ZERO; 4], 0);
     for number in 1..=BLOCKS {
         let at = BlockInfo {
             number,
@@ -130,6 +132,8 @@ fn main() {
         let effects =
             Effects { previous: number - 1, events: events(&mut random), ..Effects::default() };
         let block = timed(&mut encoding, || encoder.encode(at, Stamp(0), &effects));
+        let block = timed(&mut grouping, || block.group());
+        timed(&mut noting, || activity.note(&block));
         bytes += block.updates.len();
         timed(&mut sending, || hub.publish(block));
         if number == 1 {
@@ -139,6 +143,8 @@ fn main() {
     let each = |amount: f64| amount / (BLOCKS as usize * EVENTS) as f64;
     let nanos = |time: Duration| each(time.as_nanos() as f64);
     println!("Encoding: {:.0} ns and {:.0} bytes an event", nanos(encoding), each(bytes as f64));
+    println!("Grouping by topic: {:.0} ns an event", nanos(grouping));
+    println!("Noting the active topics: {:.0} ns an event", nanos(noting));
     println!("Sending to {ACCOUNTS} feeds: {:.0} ns an event", nanos(sending));
     let live = sink.1.1.take();
     for seconds in [1, 9] {

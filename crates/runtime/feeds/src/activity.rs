@@ -3,6 +3,8 @@
 //! Most accounts are quiet for seconds on end, so with this most feeds that move need no replay. Topics
 //! share places, and a quiet one may therefore look active, but never the reverse.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use wire::Topic;
 use wire::stream::BlockEvents;
 
@@ -11,32 +13,32 @@ use crate::slices::{SLICES, hash, updates};
 /// With 100,000 active accounts, one quiet one in twenty looks active. It takes 16 MiB.
 const PLACE_BITS: u32 = 21;
 
+/// All of a server's hubs share one. A single thread notes each block, before any hub is given it.
 pub struct Activity {
-    last_blocks: Vec<u64>,
-    /// It has noted every block after this one.
-    since: Option<u64>,
+    last_blocks: Vec<AtomicU64>,
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self { last_blocks: (0..1 << PLACE_BITS).map(|_| AtomicU64::new(0)).collect() }
+    }
 }
 
 impl Activity {
-    pub fn new() -> Self {
-        Self { last_blocks: vec![0; 1 << PLACE_BITS], since: None }
-    }
-
-    pub fn note(&mut self, block: &BlockEvents) {
-        self.since.get_or_insert(block.previous);
-        for slice in (0..SLICES).take(block.slice_ends.len()) {
-            updates(block, slice)
-                .for_each(|(it, _)| self.last_blocks[place(&it)] = block.at.number);
+    pub fn note(&self, block: &BlockEvents) {
+        let slices = (0..SLICES).take(block.slice_ends.len());
+        let topics = slices.flat_map(|slice| updates(block, slice));
+        // In a loop of their own, the table's cache misses overlap.
+        for place in Vec::from_iter(topics.map(|(topic, _)| place(&topic))) {
+            // Numbers go back at a restore, which another hub may not have reached yet.
+            let last = &self.last_blocks[place];
+            last.store(last.load(Relaxed).max(block.at.number), Relaxed);
         }
     }
 
-    /// The next block will not follow the last.
-    pub fn start_again(&mut self) {
-        self.since = None;
-    }
-
-    pub fn is_quiet_after(&self, block: u64, topic: &Topic) -> bool {
-        self.since.is_some_and(|since| since <= block) && self.last_blocks[place(topic)] <= block
+    /// Whether no block that has been noted, and is later than `block`, updates `topic`.
+    pub(crate) fn is_quiet_after(&self, block: u64, topic: &Topic) -> bool {
+        self.last_blocks[place(topic)].load(Relaxed) <= block
     }
 }
 

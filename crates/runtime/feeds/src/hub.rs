@@ -6,19 +6,19 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wire::stream::{BlockEvents, FeedMark, Resume};
 use wire::{BlockInfo, Height, LedgerId, Protocol, Refusal, Topic};
 
-use crate::activity::Activity;
 use crate::audience::{Audience, Subscriber};
 use crate::limits::{FEEDS_MAX, HEAVY_FEED_WEIGHT, LIGHT_FEEDS_MAX};
 use crate::opening::{Snapshot, Ticket};
 use crate::replays::{FEED_WORK, Replayed, Replays, is_spent};
 use crate::slices::{SLICES, slice_of};
-use crate::{Answer, FeedId, Opening, Outlet, Question, Window, is_old};
+use crate::{Activity, Answer, Block, FeedId, Opening, Outlet, Question, Window, is_old};
 
 pub struct Hub<O> {
     ledger: LedgerId,
@@ -32,7 +32,9 @@ pub struct Hub<O> {
     /// No map holds many topics, so none takes long to grow.
     slices: Vec<Slice<O>>,
     replays: Replays<O>,
-    activity: Option<Activity>,
+    activity: Option<Arc<Activity>>,
+    /// It has published every block after this one. Earlier ones come from records, and are not noted.
+    published_after: Option<u64>,
     /// Those that start after the newest block here, by the block that they wait for.
     ahead: BTreeMap<(u64, Ticket), Ahead<O>>,
     /// While the ledger is being asked for its last block: those that were ahead before that.
@@ -94,6 +96,7 @@ impl<O: Outlet> Hub<O> {
             slices: (0..SLICES).map(slice).collect(),
             replays: Replays::default(),
             activity: None,
+            published_after: None,
             ahead: BTreeMap::new(),
             confirming: None,
             confirmed: 0,
@@ -106,10 +109,10 @@ impl<O: Outlet> Hub<O> {
         }
     }
 
-    /// From now on, a feed whose topic has been quiet starts with no replay. That costs a pass over
-    /// each block, which is not for a replica.
-    pub fn track_activity(&mut self) {
-        self.activity = Some(Activity::new());
+    /// From now on, a feed whose topic has been quiet starts with no replay. Each block must be
+    /// noted in `activity` before it is published. That costs a pass over it, which is not for a replica.
+    pub fn consult(&mut self, activity: Arc<Activity>) {
+        self.activity = Some(activity);
     }
 
     /// A fallback keeps only the newest blocks while it has no feeds. One that resumes from before
@@ -127,12 +130,20 @@ impl<O: Outlet> Hub<O> {
         self.open.len()
     }
 
+    /// Whether a feed or a feed server is waiting for the next block.
+    pub fn is_read(&self) -> bool {
+        let is_held = |block| Arc::strong_count(block) > 1;
+        !self.open.is_empty() || self.window.borrow().newest().is_some_and(is_held)
+    }
+
     /// Sends out a block. One that does not follow the last ends every feed, and begins a new window.
-    pub fn publish(&mut self, block: BlockEvents) {
+    pub fn publish(&mut self, block: impl Into<Block>) {
+        let block = block.into();
         let last = self.window.borrow().newest().map(|it| (it.at.number, it.restored));
         if last.is_some_and(|last| last != (block.previous, block.restored)) {
             self.clear(&Refusal::unavailable("this server has started again from another block"));
         }
+        self.published_after.get_or_insert(block.previous);
         let replaying = !self.replays.is_idle();
         self.used_at.take_if(|it| is_old(*it, block.at.height, &self.protocol));
         if !self.open.is_empty() {
@@ -145,9 +156,9 @@ impl<O: Outlet> Hub<O> {
             }
         });
         let block = self.window.borrow().newest().expect("it was just pushed").clone();
-        self.activity.iter_mut().for_each(|it| it.note(&block));
-        if !self.open.is_empty() && !block.updates.is_empty() {
-            (self.slices.iter_mut().enumerate()).for_each(|(at, it)| _ = it.live.send(&block, at));
+        if !self.open.is_empty() && !block.events().updates.is_empty() {
+            let block = block.events();
+            (self.slices.iter_mut().enumerate()).for_each(|(at, it)| _ = it.live.send(block, at));
         }
     }
 
@@ -155,7 +166,7 @@ impl<O: Outlet> Hub<O> {
     pub fn clear(&mut self, refusal: &Refusal) {
         self.end_all(refusal);
         self.window.send_replace(Window::default());
-        self.activity.iter_mut().for_each(Activity::start_again);
+        self.published_after = None;
     }
 
     pub fn end_all(&mut self, refusal: &Refusal) {
@@ -353,7 +364,9 @@ impl<O: Outlet> Hub<O> {
 
     /// Has a feed sent what it lacks, and then go live.
     fn bring_up(&mut self, topic: Topic, subscriber: Subscriber<O>) {
-        if self.activity.as_ref().is_some_and(|it| it.is_quiet_after(subscriber.seen, &topic)) {
+        let is_noted = self.published_after.is_some_and(|it| it <= subscriber.seen);
+        let activity = self.activity.as_ref().filter(|_| is_noted);
+        if activity.is_some_and(|it| it.is_quiet_after(subscriber.seen, &topic)) {
             self.starting.remove(&subscriber.outlet.id());
             self.slices[slice_of(&topic)].live.add(topic, subscriber);
         } else {

@@ -1,7 +1,8 @@
 //! Feeds: a snapshot, then every later block's events, with no gap and nothing twice.
 //!
-//! An [`Encoder`] groups a block's events by topic and encodes them, once. A [`Hub`] keeps the recent
-//! blocks in a [`Window`] and copies those bytes to subscribers. Replicas and feed servers run the same
+//! An [`Encoder`] encodes a block's events once, and they are grouped by topic for their first reader.
+//! A [`Hub`] keeps the recent blocks in a [`Window`] and copies those bytes to subscribers.
+//! Replicas and feed servers run the same
 //! hub, and give it blocks, calls and answers. It does no I/O and reads no clock.
 //!
 //! Topics are spread over 256 slices. Feeds that start are replayed one slice at a time, in short steps
@@ -10,6 +11,7 @@
 
 mod activity;
 mod audience;
+mod block;
 mod hub;
 pub mod limits;
 mod merge;
@@ -20,10 +22,12 @@ mod window;
 
 use wire::Refusal;
 
+pub use activity::Activity;
+pub use block::Block;
 pub use hub::{Hub, Needs};
 pub use merge::{Merger, Verdict};
 pub use opening::{Answer, Opening, Question};
-pub use slices::{Encoder, SLICES, updates};
+pub use slices::{Encoder, SLICES, Ungrouped, updates};
 pub use window::{Window, is_old};
 
 /// A connection and a call.

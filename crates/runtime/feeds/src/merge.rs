@@ -52,7 +52,7 @@ fn fit(window: &Window, block: &BlockEvents) -> Verdict {
     } else if block.previous == newest.at.number {
         Verdict::Publish
     } else if block.at.number <= oldest.previous
-        || window.get(block.at.number).is_some_and(|it| **it == *block)
+        || window.get(block.at.number).is_some_and(|it| it.events() == block)
     {
         Verdict::Known
     } else {
@@ -75,7 +75,7 @@ mod tests {
     fn window() -> Window {
         let mut window = Window::default();
         for block in [block(10, 11), block(11, 13)] {
-            window.push(block, &Protocol::default(), false);
+            window.push(block.into(), &Protocol::default(), false);
         }
         window
     }

@@ -83,7 +83,7 @@ impl<O: Outlet> Replays<O> {
                 self.running = Some(replay);
                 return None;
             }
-            *work += 1 + replay.audience.send(block, replay.slice);
+            *work += 1 + block.grouping_work() + replay.audience.send(block.events(), replay.slice);
             replay.through = block.at.number;
         }
         let subscribers = replay.audience.into_list();

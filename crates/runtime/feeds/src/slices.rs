@@ -4,16 +4,20 @@
 //! and a [`Name`]. The updates are sorted by a hash of their topics, whose first byte is the slice.
 //! Feed servers of one release read replicas of another, so neither the layout nor the hash may change.
 
-use std::ops::Range;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wire::stream::BlockEvents;
-use wire::{BlockInfo, Effects, Event, Key, Stamp, Topic, append};
+use wire::{BlockInfo, Effects, Event, Key, Readers, Stamp, Topic, append};
 
 pub const SLICES: usize = 256;
-/// Where most lists of events have their account: after the count, and the first event's variant.
-const ACCOUNT_BYTES: Range<usize> = 5..37;
+/// A list of events begins with their count.
+const COUNT_BYTES: usize = 4;
+/// What the hashes of an account's two topics begin with.
+const ACCOUNT: u64 = 1;
+const COLLATERAL: u64 = 2;
+/// Those topics, for the account that an event begins with.
+const OWN_ACCOUNT: u32 = u32::MAX;
+const OWN_COLLATERAL: u32 = u32::MAX - 1;
 
 /// An update's topic. Leaving out an account that its events begin with saves a quarter of all bytes.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,22 +27,26 @@ enum Name {
     Other(Topic),
 }
 
-/// Sub-accounts begin with their parent's bytes, so all of a key counts.
 pub fn hash(topic: &Topic) -> u32 {
+    match topic {
+        Topic::Account { account } => hash_key(ACCOUNT, account),
+        Topic::Collateral { account } => hash_key(COLLATERAL, account),
+        Topic::Book { market } => hash_words(3, [market.0.into()]),
+        Topic::Trades { market } => hash_words(4, [market.0.into()]),
+        Topic::Prices => hash_words(5, [0]),
+        Topic::Links => hash_words(6, [0]),
+    }
+}
+
+/// Sub-accounts begin with their parent's bytes, so all of a key counts.
+fn hash_key(kind: u64, key: &Key) -> u32 {
+    hash_words(kind, key.0.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)))
+}
+
+fn hash_words(kind: u64, words: impl IntoIterator<Item = u64>) -> u32 {
     let mix =
         |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let of_key = |kind, key: &Key| {
-        key.0.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)).fold(kind, mix)
-    };
-    let hash = match topic {
-        Topic::Account { account } => of_key(1, account),
-        Topic::Collateral { account } => of_key(2, account),
-        Topic::Book { market } => mix(3, market.0.into()),
-        Topic::Trades { market } => mix(4, market.0.into()),
-        Topic::Prices => mix(5, 0),
-        Topic::Links => mix(6, 0),
-    };
-    (hash >> 32) as u32
+    (words.into_iter().fold(kind, mix) >> 32) as u32
 }
 
 pub fn slice_of(topic: &Topic) -> usize {
@@ -48,79 +56,166 @@ pub fn slice_of(topic: &Topic) -> usize {
 /// Encodes blocks, and keeps its buffers between them.
 #[derive(Default)]
 pub struct Encoder {
+    list: Vec<u8>,
     entries: Vec<Entry>,
-    bytes: Vec<u8>,
+    topics: Vec<Topic>,
 }
 
-/// An event under one of its topics: the topic's hash, the event's index, and a bit for which topic.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Entry(u64);
+/// A block's events, encoded in their order, with all that is needed to group them by topic.
+pub struct Ungrouped {
+    pub(crate) at: BlockInfo,
+    pub(crate) previous: u64,
+    pub(crate) restored: Stamp,
+    list: Bytes,
+    entries: Vec<Entry>,
+    topics: Vec<Topic>,
+}
 
-impl Entry {
-    fn hash(self) -> u32 {
-        (self.0 >> 32) as u32
-    }
-
-    fn event(self, events: &[Event]) -> &Event {
-        &events[self.0 as u32 as usize / 2]
-    }
-
-    fn topic(self, events: &[Event]) -> Topic {
-        self.event(events).topics().nth(self.0 as usize % 2).expect("it was made from that topic")
-    }
+/// An event under one of its topics.
+#[derive(Clone, Copy)]
+struct Entry {
+    hash: u32,
+    /// Where the event is in the list.
+    start: u32,
+    end: u32,
+    /// [`OWN_ACCOUNT`], [`OWN_COLLATERAL`], or an index into the topics.
+    topic: u32,
 }
 
 impl Encoder {
     /// The block `at`, of a ledger that was last `restored` then.
-    pub fn encode(&mut self, at: BlockInfo, restored: Stamp, effects: &Effects) -> BlockEvents {
-        let (Self { entries, bytes }, events) = (self, &effects.events[..]);
-        for (index, event) in (0..).zip(events) {
-            for (which, topic) in (0..).zip(event.topics()) {
-                assert!(which < 2, "an event has two topics at most");
-                entries.push(Entry(u64::from(hash(&topic)) << 32 | (2 * index + which)));
+    pub fn encode(&mut self, at: BlockInfo, restored: Stamp, effects: &Effects) -> Ungrouped {
+        let count = u32::try_from(effects.events.len()).expect("a block has under 2^32 events");
+        append(&count, &mut self.list);
+        effects.events.iter().for_each(|event| self.add(event));
+        let (list, entries, topics) =
+            (Bytes::copy_from_slice(&self.list), self.entries.clone(), self.topics.clone());
+        self.list.clear();
+        self.entries.clear();
+        self.topics.clear();
+        Ungrouped { at, previous: effects.previous, restored, list, entries, topics }
+    }
+
+    fn add(&mut self, event: &Event) {
+        let start = length(&self.list);
+        append(event, &mut self.list);
+        let (end, encoded) = (length(&self.list), &self.list[start as usize..]);
+        let mut push = |hash, topic| self.entries.push(Entry { hash, start, end, topic });
+        match event.readers() {
+            Readers::Trader(key) if own_key(encoded) == Some(&key.0) => {
+                push(hash_key(ACCOUNT, key), OWN_ACCOUNT);
             }
+            Readers::Owner(key) if own_key(encoded) == Some(&key.0) => {
+                push(hash_key(ACCOUNT, key), OWN_ACCOUNT);
+                push(hash_key(COLLATERAL, key), OWN_COLLATERAL);
+            }
+            Readers::Public(topic) => {
+                push(hash(&topic), self.topics.len() as u32);
+                self.topics.push(topic);
+            }
+            _ => event.topics().for_each(|topic| {
+                push(hash(&topic), self.topics.len() as u32);
+                self.topics.push(topic);
+            }),
         }
-        entries.sort_unstable();
-        let mut slice_ends = Vec::with_capacity(if entries.is_empty() { 0 } else { SLICES });
-        for alike in entries.chunk_by_mut(|a, b| a.hash() == b.hash()) {
-            slice_ends.resize((alike[0].hash() >> 24) as usize, length(bytes));
-            let topic = alike[0].topic(events);
-            if alike[1..].iter().all(|it| it.topic(events) == topic) {
-                write_update(topic, alike, events, bytes);
+    }
+}
+
+impl Ungrouped {
+    /// The encoding of the block's list of events.
+    pub fn list(&self) -> Bytes {
+        self.list.clone()
+    }
+
+    /// How many events grouping copies.
+    pub(crate) fn copies(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// About the most memory that the block takes, before it is grouped or after.
+    pub(crate) fn bytes(&self) -> usize {
+        let events = self.list.len().max(event_bytes(&self.entries));
+        events + size_of_val(&self.entries[..]) + size_of_val(&self.topics[..])
+    }
+
+    pub fn group(self) -> BlockEvents {
+        let places = (0..).zip(&self.entries).map(|(index, it)| u64::from(it.hash) << 32 | index);
+        let mut order = Vec::from_iter(places);
+        order.sort_unstable();
+        let mut sorted = Vec::from_iter(order.iter().map(|it| self.entries[*it as u32 as usize]));
+        let mut slice_ends = Vec::with_capacity(if sorted.is_empty() { 0 } else { SLICES });
+        let sizes = sorted.chunk_by(|a, b| a.hash == b.hash).map(|it| self.update_bytes(it));
+        let mut bytes = Vec::with_capacity(sizes.sum());
+        for alike in sorted.chunk_by_mut(|a, b| a.hash == b.hash) {
+            slice_ends.resize((alike[0].hash >> 24) as usize, length(&bytes));
+            if alike[1..].iter().all(|it| self.have_one_topic(it, &alike[0])) {
+                self.write_update(alike, &mut bytes);
                 continue;
             }
-            alike.sort_by_key(|it| it.topic(events));
-            for same in alike.chunk_by(|a, b| a.topic(events) == b.topic(events)) {
-                write_update(same[0].topic(events), same, events, bytes);
+            alike.sort_by_key(|it| self.topic(it));
+            for same in alike.chunk_by(|a, b| self.have_one_topic(a, b)) {
+                self.write_update(same, &mut bytes);
             }
         }
-        if !entries.is_empty() {
-            slice_ends.resize(SLICES, length(bytes));
+        if !sorted.is_empty() {
+            slice_ends.resize(SLICES, length(&bytes));
         }
-        let updates = Bytes::copy_from_slice(bytes);
-        entries.clear();
-        bytes.clear();
-        BlockEvents { at, previous: effects.previous, restored, slice_ends, updates }
+        let Self { at, previous, restored, .. } = self;
+        BlockEvents { at, previous, restored, slice_ends, updates: bytes.into() }
     }
+
+    fn event(&self, entry: &Entry) -> &[u8] {
+        &self.list[entry.start as usize..entry.end as usize]
+    }
+
+    fn topic(&self, entry: &Entry) -> Topic {
+        let account = || Key(*own_key(self.event(entry)).expect("it was found there"));
+        match entry.topic {
+            OWN_ACCOUNT => Topic::Account { account: account() },
+            OWN_COLLATERAL => Topic::Collateral { account: account() },
+            index => self.topics[index as usize],
+        }
+    }
+
+    fn have_one_topic(&self, a: &Entry, b: &Entry) -> bool {
+        match a.topic == b.topic {
+            // Each index is used once, so both begin with their accounts.
+            true => own_key(self.event(a)) == own_key(self.event(b)),
+            false => self.topic(a) == self.topic(b),
+        }
+    }
+
+    fn name(&self, entry: &Entry) -> Name {
+        match entry.topic {
+            OWN_ACCOUNT => Name::Account,
+            OWN_COLLATERAL => Name::Collateral,
+            index => Name::Other(self.topics[index as usize]),
+        }
+    }
+
+    fn update_bytes(&self, entries: &[Entry]) -> usize {
+        let name = borsh::object_length(&self.name(&entries[0])).expect("counting cannot fail");
+        size_of::<u32>() + COUNT_BYTES + event_bytes(entries) + name
+    }
+
+    fn write_update(&self, entries: &[Entry], out: &mut Vec<u8>) {
+        append(&[(COUNT_BYTES + event_bytes(entries)) as u32, entries.len() as u32], out);
+        entries.iter().for_each(|it| out.extend_from_slice(self.event(it)));
+        append(&self.name(&entries[0]), out);
+    }
+}
+
+fn event_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(|it| (it.end - it.start) as usize).sum()
 }
 
 fn length(bytes: &[u8]) -> u32 {
     bytes.len().try_into().expect("a block's events are under 4 GiB")
 }
 
-fn write_update(topic: Topic, entries: &[Entry], events: &[Event], out: &mut Vec<u8>) {
-    let start = out.len() + size_of::<u32>();
-    append(&[0, entries.len() as u32], out);
-    entries.iter().for_each(|it| append(it.event(events), out));
-    let (before, written) = out.split_at_mut(start);
-    *before.last_chunk_mut().expect("it has room for the length") = length(written).to_le_bytes();
-    let begins_with = |account: Key| written.get(ACCOUNT_BYTES) == Some(&account.0[..]);
-    let name = match topic {
-        Topic::Account { account } if begins_with(account) => Name::Account,
-        Topic::Collateral { account } if begins_with(account) => Name::Collateral,
-        topic => Name::Other(topic),
-    };
-    append(&name, out);
+/// Where most encoded events have their account: after the variant.
+fn own_key(event: &[u8]) -> Option<&[u8; 32]> {
+    event.get(1..)?.first_chunk()
 }
 
 /// The topic and the encoded events of each update in one slice. It ends early at malformed bytes.
@@ -132,7 +227,7 @@ pub fn updates(block: &BlockEvents, slice: usize) -> impl Iterator<Item = (Topic
         let (length, after) = rest.split_first_chunk()?;
         let (events, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         rest = after;
-        let account = || Some(Key(events.get(ACCOUNT_BYTES)?.try_into().ok()?));
+        let account = || Some(Key(*own_key(events.get(COUNT_BYTES..)?)?));
         let topic = match Name::deserialize(&mut rest).ok()? {
             Name::Account => Topic::Account { account: account()? },
             Name::Collateral => Topic::Collateral { account: account()? },
@@ -156,7 +251,7 @@ mod tests {
 
     fn encode(events: Vec<Event>) -> BlockEvents {
         let effects = Effects { events, ..Effects::default() };
-        Encoder::default().encode(BlockInfo::default(), Stamp(0), &effects)
+        Encoder::default().encode(BlockInfo::default(), Stamp(0), &effects).group()
     }
 
     fn sub_account(number: u64) -> Key {

@@ -9,32 +9,33 @@ use std::sync::Arc;
 use wire::stream::BlockEvents;
 use wire::{Height, Protocol, Span};
 
+use crate::Block;
 use crate::limits::{REPLAY_BYTES_MAX, REPLAY_PACES_MIN, REPLAY_TIME_MAX, SPARE_BYTES, SPARE_TIME};
 
 /// Consecutive blocks.
 #[derive(Default)]
 pub struct Window {
-    blocks: VecDeque<Arc<BlockEvents>>,
+    blocks: VecDeque<Arc<Block>>,
     bytes: usize,
     /// Whether it has every block that it should. It has not just after a start, or once it is trimmed.
     is_full: bool,
 }
 
 impl Window {
-    pub fn newest(&self) -> Option<&Arc<BlockEvents>> {
+    pub fn newest(&self) -> Option<&Arc<Block>> {
         self.blocks.back()
     }
 
-    pub fn oldest(&self) -> Option<&Arc<BlockEvents>> {
+    pub fn oldest(&self) -> Option<&Arc<Block>> {
         self.blocks.front()
     }
 
-    pub fn get(&self, number: u64) -> Option<&Arc<BlockEvents>> {
+    pub fn get(&self, number: u64) -> Option<&Arc<Block>> {
         self.blocks.get(self.blocks.binary_search_by_key(&number, |it| it.at.number).ok()?)
     }
 
     /// Every block that follows `block`, unless the first of them has been dropped.
-    pub fn after(&self, block: u64) -> Option<impl Iterator<Item = &Arc<BlockEvents>>> {
+    pub fn after(&self, block: u64) -> Option<impl Iterator<Item = &Arc<Block>>> {
         let first = self.blocks.partition_point(|it| it.at.number <= block);
         (self.oldest()?.previous <= block).then(|| self.blocks.range(first..))
     }
@@ -46,7 +47,7 @@ impl Window {
     /// A feed may resume from this block, or from a later one.
     pub(crate) fn replayable_after(&self, protocol: &Protocol) -> u64 {
         let Some(newest) = self.newest() else { return 0 };
-        let is_old = |it: &Arc<BlockEvents>| is_old(it.at.height, newest.at.height, protocol);
+        let is_old = |it: &Arc<Block>| is_old(it.at.height, newest.at.height, protocol);
         self.blocks[self.blocks.partition_point(is_old)].previous
     }
 
@@ -55,14 +56,14 @@ impl Window {
     }
 
     /// Adds the next block. Old ones are kept twice as long while feeds are `replaying` them.
-    pub(crate) fn push(&mut self, block: BlockEvents, protocol: &Protocol, replaying: bool) {
+    pub(crate) fn push(&mut self, block: Block, protocol: &Protocol, replaying: bool) {
         let age_max = Span(age_max(protocol).0 * (1 + u64::from(replaying)));
-        let age = |it: &BlockEvents| protocol.span_of(it.at.height.until(block.at.height));
-        self.bytes += size(&block);
+        let age = |it: &Block| protocol.span_of(it.at.height.until(block.at.height));
+        self.bytes += block.bytes;
         while let Some(dropped) =
             self.blocks.pop_front_if(|it| self.bytes > REPLAY_BYTES_MAX || age(it) > age_max)
         {
-            self.bytes -= size(&dropped);
+            self.bytes -= dropped.bytes;
             self.is_full = true;
         }
         self.blocks.push_back(block.into());
@@ -77,7 +78,7 @@ impl Window {
                 protocol.span_of(it.at.height.until(newest)) > age_max && Arc::strong_count(it) == 1
             })
         {
-            self.bytes -= size(&dropped);
+            self.bytes -= dropped.bytes;
             self.is_full = false;
         }
     }
@@ -86,7 +87,8 @@ impl Window {
     pub(crate) fn extend_back(&mut self, blocks: Vec<BlockEvents>) {
         let Some(oldest) = self.oldest().map(|it| it.at) else { return };
         for block in blocks.into_iter().rev().skip_while(|it| it.at != oldest).skip(1) {
-            self.bytes += size(&block);
+            let block = Block::from(block);
+            self.bytes += block.bytes;
             self.blocks.push_front(block.into());
         }
     }
@@ -99,10 +101,6 @@ fn age_max(protocol: &Protocol) -> Span {
 /// Whether a block of that `height` is too old to replay, once the ledger has reached the `newest`.
 pub fn is_old(height: Height, newest: Height, protocol: &Protocol) -> bool {
     protocol.span_of(height.until(newest)) > age_max(protocol)
-}
-
-fn size(block: &BlockEvents) -> usize {
-    size_of::<BlockEvents>() + size_of_val(&block.slice_ends[..]) + block.updates.len()
 }
 
 #[cfg(test)]
@@ -118,7 +116,7 @@ mod tests {
             let at = BlockInfo { number, height: Height(number), ..BlockInfo::default() };
             let (previous, restored, updates) = (number - 1, Stamp(0), updates.clone());
             let block = BlockEvents { at, previous, restored, slice_ends: vec![], updates };
-            window.push(block, protocol, replaying);
+            window.push(block.into(), protocol, replaying);
         }
         window
     }

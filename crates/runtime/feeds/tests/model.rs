@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_feeds::{Answer, Encoder, FeedId, Hub, Opening, Outlet, Question};
+use tidewater_feeds::{
+    Activity, Answer, Encoder, FeedId, Hub, Opening, Outlet, Question, Ungrouped,
+};
 use tokio::sync::Semaphore;
 use wire::stream::{BlockEvents, Response, Resume};
 use wire::*;
@@ -59,6 +61,7 @@ struct Reader {
 struct World {
     random: ChaCha8Rng,
     hub: Hub<Pipe>,
+    activity: Option<Arc<Activity>>,
     ledger: Vec<(BlockInfo, Effects)>,
     restored: Stamp,
     now: u64,
@@ -85,6 +88,7 @@ impl World {
         let mut world = Self {
             random: ChaCha8Rng::seed_from_u64(seed),
             hub: Hub::new(LedgerId::VENUE, Protocol::default()),
+            activity: (seed % 2 == 1).then(Arc::default),
             ledger: vec![],
             restored: Stamp(0),
             now: 0,
@@ -99,9 +103,7 @@ impl World {
             room_taken: Rc::default(),
             updates: 0,
         };
-        if seed % 2 == 1 {
-            world.hub.track_activity();
-        }
+        world.activity.iter().for_each(|it| world.hub.consult(it.clone()));
         world.execute(0);
         world.catch_up();
         world
@@ -148,13 +150,14 @@ impl World {
         self.ledger.push((at, Effects { previous: last.number, events, ..Effects::default() }));
     }
 
-    fn encoded(&self, index: usize) -> BlockEvents {
+    fn encoded(&self, index: usize) -> Ungrouped {
         let (at, effects) = &self.ledger[index];
         Encoder::default().encode(*at, self.restored, effects)
     }
 
     fn give_block(&mut self) {
         if self.given < self.ledger.len() {
+            self.activity.iter().for_each(|it| it.note(&self.encoded(self.given).group()));
             self.hub.publish(self.encoded(self.given));
             self.given += 1;
         }
@@ -289,7 +292,7 @@ impl World {
             1 => {
                 let Some(positions) = self.refill.take() else { return };
                 let first = self.ledger.partition_point(|it| it.0.number <= positions[0]);
-                self.hub.refilled((first..self.given).map(|it| self.encoded(it)).collect());
+                self.hub.refilled((first..self.given).map(|it| self.encoded(it).group()).collect());
             }
             _ => self.answers.pop().into_iter().for_each(|it| self.hub.answered(it)),
         }

@@ -12,7 +12,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use client::{Client, EventStreams};
-use feeds::{Merger, Verdict};
+use feeds::{Activity, Merger, Verdict};
 use host::Host;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -78,10 +78,10 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
     let metrics = Arc::new(Metrics::new());
     let snapshots = Snapshots::start(ledger, metrics.follower_snapshots.clone(), tasks);
     let (protocol, gauge) = (config.deployment.protocol, metrics.serving.feeds.clone());
-    let mut places = vec![];
+    let (mut places, activity) = (vec![], Arc::<Activity>::default());
     let mut new_hub = |runtime: &tokio::runtime::Handle| {
         let mut feeds = Feeds::new(snapshots.clone(), ledger.clone(), protocol, gauge.clone());
-        feeds.hub.track_activity();
+        feeds.hub.consult(activity.clone());
         places.push(Arc::new(Place { feeds: feeds.entrance(), runtime: runtime.clone() }));
         feeds
     };
@@ -106,9 +106,8 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
     let (ledger, counted) = (ledger.clone(), metrics.clone());
     let serve = async move {
         let streams = ledger.event_streams(config.identity).expect("it uses no gateway");
-        FeedServer { feeds, others, streams, merger: Merger::default(), metrics: counted }
-            .serve()
-            .await
+        let merger = Merger::default();
+        FeedServer { feeds, others, activity, streams, merger, metrics: counted }.serve().await
     };
     tasks.spawn_on(serve, &serving);
     let scrape = move || std::future::ready(metrics.render());
@@ -119,6 +118,7 @@ async fn start(host: Host, config: Config, tasks: &mut JoinSet<()>) -> Result<()
 struct FeedServer {
     feeds: Feeds,
     others: Others,
+    activity: Arc<Activity>,
     streams: EventStreams,
     merger: Merger,
     metrics: Arc<Metrics>,
@@ -145,6 +145,7 @@ impl FeedServer {
         match verdict {
             Verdict::Publish => {
                 self.metrics.first_copies[seat].inc();
+                self.activity.note(&block);
                 self.others.tell(Ok(&block));
                 self.feeds.publish(block);
             }

@@ -4,37 +4,53 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use host::Host;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 
-use super::{encode, segment};
+use super::segment;
 use crate::execute::Executed;
 use crate::fingerprint::{EffectsHasher, Sink};
 
 /// The rest between two batches, so that blocks share a wake-up. It delays only the comparison.
 const REST: Duration = Duration::from_millis(25);
 
-/// Hashes `blocks` on a thread of its own. `None` says that the state has been replaced.
-pub async fn hash_effects(
-    host: Host,
-    mut blocks: UnboundedReceiver<Option<Arc<Executed>>>,
-    sink: Sink,
-) {
+pub enum Unhashed {
+    /// Its list of `events` has been encoded for the feeds.
+    Block { block: Arc<Executed>, events: Bytes },
+    /// The state has been replaced.
+    Restored,
+}
+
+/// Hashes `blocks` on a thread of its own. As a rule it is their last reader, and so frees them too.
+pub async fn hash_effects(host: Host, mut blocks: UnboundedReceiver<Unhashed>, sink: Sink) {
     let worker = host.worker("effects", (EffectsHasher::new(sink), vec![]));
     let mut batch = vec![];
     while blocks.recv_many(&mut batch, usize::MAX).await > 0 {
         let blocks = std::mem::take(&mut batch);
-        worker.submit(|(hasher, record)| {
+        worker.submit(|(hasher, buffer)| {
             for block in blocks {
-                let Some(block) = block else {
-                    hasher.forget();
-                    continue;
-                };
-                encode(&block, record);
-                hasher.add(block.head.block, segment::checksum(block.head.block.number, record));
+                match block {
+                    Unhashed::Block { block, events } => {
+                        hasher.add(block.head.block, checksum(&block, &events, buffer));
+                    }
+                    Unhashed::Restored => hasher.forget(),
+                }
             }
         });
         sleep(REST).await;
     }
+}
+
+/// That of the record which [`encode`](super::encode) would make.
+fn checksum(block: &Executed, events: &[u8], buffer: &mut Vec<u8>) -> u32 {
+    let (at, (before, after)) = (block.head.block, block.effects.around_events());
+    buffer.clear();
+    buffer.shrink_to(super::BUFFER_BYTES_KEPT);
+    wire::append(&before, buffer);
+    let middle = buffer.len();
+    wire::append(&after, buffer);
+    let (start, (before, after)) = (wire::encode(&(at.number, at.term)), buffer.split_at(middle));
+    segment::checksum_of_parts(at.number, &[&start, &block.bytes, before, events, after])
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use feeds::{Answer, Hub, Needs, Opening, Outlet, Question, Window};
+use feeds::{Answer, Block, Hub, Needs, Opening, Outlet, Question, Window};
 use futures::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -151,7 +151,7 @@ impl Feeds {
         self.entrance.clone()
     }
 
-    pub fn publish(&mut self, block: BlockEvents) {
+    pub fn publish(&mut self, block: impl Into<Block>) {
         self.silent_ticks = 0;
         self.end_unless_live();
         self.hub.publish(block);

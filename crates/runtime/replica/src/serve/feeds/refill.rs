@@ -37,7 +37,7 @@ pub async fn earlier_blocks(
         while records.position() < oldest {
             let Record { number, term, block, effects } = next(&mut records).await?;
             let at = BlockInfo { number, term, stamp: block.stamp, height: block.height };
-            blocks.push(encoder.encode(at, newest.restored, &effects));
+            blocks.push(encoder.encode(at, newest.restored, &effects).group());
             tokio::task::yield_now().await;
         }
         Some(blocks)

@@ -1,14 +1,15 @@
-//! A replica's part in feeds: it encodes each block's events once, for feed servers and its own hub.
+//! A replica's part in feeds: it encodes each block's events once, for feed servers, its own hub and
+//! the hash of its effects.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use client::Client;
-use feeds::{Encoder, Question};
+use feeds::{Block, Encoder, Question};
 use futures::future::BoxFuture;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::sync::mpsc::UnboundedReceiver;
-use wire::stream::{BlockEvents, Response};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use wire::stream::Response;
 use wire::{LedgerServers, Refusal, Stamp};
 
 use super::{Backend, Entrance, Feeds};
@@ -16,6 +17,7 @@ use crate::connection::Reply;
 use crate::execute::Executed;
 use crate::metrics::Stage;
 use crate::node::Node;
+use crate::records::Unhashed;
 use crate::serve::reads::Reads;
 
 pub enum News {
@@ -34,6 +36,7 @@ pub fn of_replica(
     node: Arc<Node>,
     reads: Reads,
     mut news: UnboundedReceiver<News>,
+    hashing: UnboundedSender<Unhashed>,
 ) -> (Entrance, impl Future<Output = ()>) {
     let client = Client::new(node.host.clone(), node.config.deployment.clone());
     let ledger = client.ledgers()[node.config.ledger.index()].clone();
@@ -44,14 +47,16 @@ pub fn of_replica(
         loop {
             tokio::select! {
                 biased;
-                Some(news) = news.recv() => learn(&node, &mut feeds, &mut encoder, news),
+                Some(news) = news.recv() => {
+                    _ = hashing.send(learn(&node, &mut feeds, &mut encoder, news));
+                }
                 () = feeds.take_turn() => {}
             }
         }
     })
 }
 
-fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) {
+fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) -> Unhashed {
     match news {
         News::Block(block) => {
             let Executed { head, effects, .. } = &*block;
@@ -61,12 +66,19 @@ fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) {
                 let LedgerServers { feed_servers, observers, .. } = node.config.servers();
                 feeds.hub.set_fallback(!feed_servers.is_empty() && !observers.is_empty());
             }
-            feeds.publish(encoder.encode(head.block, restored, effects));
+            let encoded = encoder.encode(head.block, restored, effects);
+            let events = encoded.list();
+            match feeds.hub.is_read() {
+                true => feeds.publish(encoded.group()),
+                false => feeds.publish(encoded),
+            }
             node.metrics.time(Stage::Feed, head.executed_at, node.now());
+            Unhashed::Block { block, events }
         }
         News::Restored(block) => {
             let cause = format_args!("this replica has loaded the state after block {block}");
             feeds.hub.clear(&Refusal::unavailable(cause));
+            Unhashed::Restored
         }
     }
 }
@@ -98,7 +110,7 @@ impl Entrance {
         reply: Reply,
         after: Option<u64>,
     ) -> Refusal {
-        let mut last: Option<Arc<BlockEvents>> = None;
+        let mut last: Option<Arc<Block>> = None;
         let Err(refusal): Result<Infallible, _> = async {
             loop {
                 reply.connection.outbox.room().await;
@@ -118,7 +130,9 @@ impl Entrance {
                 };
                 node.require_sound()?;
                 match next {
-                    Some(block) => reply.send(Response::Events((**last.insert(block)).clone())),
+                    Some(block) => {
+                        reply.send(Response::Events(last.insert(block).events().clone()))
+                    }
                     None => self.window.changed().await.map_err(Refusal::unavailable)?,
                 }
             }
