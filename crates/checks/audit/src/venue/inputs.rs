@@ -56,7 +56,7 @@ impl Venue {
                 self.stated_overtimes.remove(&repair.peer);
             }
         }
-        self.recall_requests();
+        self.recall_requests(block);
         for (source, message) in &block.arrived {
             match self.block.after_statement.get_mut(source) {
                 Some(later) => later.push(message.clone()),
