@@ -11,7 +11,7 @@ use tidewater_feeds::{
     Activity, Answer, Encoder, FeedId, Hub, Opening, Outlet, Question, Ungrouped,
 };
 use tokio::sync::Semaphore;
-use wire::stream::{BlockEvents, Response, Resume};
+use wire::stream::{Response, Resume};
 use wire::*;
 
 const CONNECTIONS: u64 = 3;
