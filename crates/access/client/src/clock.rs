@@ -21,7 +21,11 @@ impl Called {
     }
 
     pub fn age(self, host: &Host) -> Span {
-        Span(host.clock.boot_micros().saturating_sub(self.0))
+        self.until(Self::now(host))
+    }
+
+    pub fn until(self, later: Self) -> Span {
+        Span(later.0.saturating_sub(self.0))
     }
 }
 
@@ -36,6 +40,12 @@ struct Reading {
     /// On this machine's boot-time clock, which counts through sleep.
     taken_at: u64,
     is_doubted: bool,
+}
+
+impl Reading {
+    fn is_stale(self, age: Span) -> bool {
+        self.is_doubted || age > READING_KEPT
+    }
 }
 
 impl LedgerClock {
@@ -59,7 +69,14 @@ impl LedgerClock {
     }
 
     pub fn is_stale(&self) -> bool {
-        self.reading.lock().is_some_and(|it| it.is_doubted || self.age(it) > READING_KEPT)
+        self.reading.lock().is_some_and(|it| it.is_stale(self.age(it)))
+    }
+
+    /// What it reads at a `time` that has just passed, unless there is no reading or a stale one.
+    pub fn fresh_at(&self, time: Called) -> Option<Stamp> {
+        let reading = (*self.reading.lock())?;
+        let age = Called(reading.taken_at).until(time);
+        (!reading.is_stale(age)).then(|| reading.stamp.after(age))
     }
 
     fn age(&self, reading: Reading) -> Span {

@@ -16,8 +16,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::DropGuard;
 use wire::stream::{self, ANSWER_BYTES_MAX, Answer, CALL_BYTES_MAX, Call, Request, Response};
-use wire::{DeploymentId, Key, LedgerId, Refusal, ReplicaInfo, ServerInfo, Stamp, decode, encode};
+use wire::{
+    DeploymentId, Event, Key, LedgerId, Refusal, ReplicaInfo, ServerInfo, Stamp, decode, encode,
+};
 
+use crate::Heading;
 use crate::driver::{
     Activity, Body, Delivery, Driver, Mark, OWN_CALL, Outgoing, Shared, Subscriber,
 };
@@ -207,10 +210,10 @@ impl Connection {
     /// Sends `request` at once. The answer is `None` if the connection ends first.
     pub fn call(&self, request: &Request) -> impl Future<Output = Option<Response>> + use<> {
         let answer = self.call_encoded(encode(request).into());
-        async { answer.await.ok() }
+        async { answer.await.ok().map(|it| *it) }
     }
 
-    pub(crate) fn call_encoded(&self, request: Bytes) -> oneshot::Receiver<Response> {
+    pub(crate) fn call_encoded(&self, request: Bytes) -> oneshot::Receiver<Box<Response>> {
         self.submit_encoded(request, None)
     }
 
@@ -220,14 +223,14 @@ impl Connection {
         &self,
         request: Bytes,
         wait_max: Option<Duration>,
-    ) -> oneshot::Receiver<Response> {
+    ) -> oneshot::Receiver<Box<Response>> {
         let (sender, answer) = oneshot::channel();
         match Refusal::unless_within("bytes", request.len() + size_of::<u64>(), CALL_BYTES_MAX) {
             Ok(()) => self.send(match wait_max {
                 Some(it) => Outgoing::Orders(self.new_id(), request, sender, Instant::now() + it),
                 None => Outgoing::Call(self.new_id(), request, sender),
             }),
-            Err(refusal) => drop(sender.send(Response::Refused(refusal))),
+            Err(refusal) => drop(sender.send(Response::Refused(refusal).into())),
         }
         answer
     }
@@ -241,6 +244,7 @@ impl Connection {
             overflow,
             sender: sender.downgrade(),
             responses,
+            peeked: None,
             marked_from: 0,
             read_through: Mark::default(),
         };
@@ -339,6 +343,8 @@ pub struct Subscription {
     overflow: Overflow,
     sender: mpsc::WeakSender<Delivery>,
     responses: mpsc::Receiver<Delivery>,
+    /// It comes before those.
+    peeked: Option<Delivery>,
     /// A mark with this call id or a later one was asked for after all of its requests.
     marked_from: u64,
     read_through: Mark,
@@ -347,9 +353,18 @@ pub struct Subscription {
 impl Subscription {
     /// The next response and its tag, or `None` once the subscription has ended. Cancel-safe.
     pub async fn next(&mut self) -> Option<(u64, Response)> {
-        let Delivery { mark, response } = self.responses.recv().await?;
+        let Delivery { mark, response } = match self.peeked.take() {
+            Some(peeked) => peeked,
+            None => self.responses.recv().await?,
+        };
         self.pass(mark);
-        let (tag, Body::Decoded(response)) = response? else { unreachable!("it asked for none") };
+        let (tag, response) = match response? {
+            (tag, Body::Decoded(response)) => (tag, response),
+            (tag, Body::Update(Heading { sequence, at, .. }, events)) => {
+                return Some((tag, Response::Update { sequence, at, events }));
+            }
+            (_, Body::Encoded(_)) => unreachable!("it asked for none"),
+        };
         // A restore takes blocks back, and a gateway's snapshot may be older than its last mark.
         if let Response::Snapshot { at, .. } = *response
             && at.number < self.read_through.sent_through
@@ -357,6 +372,20 @@ impl Subscription {
             (self.read_through, self.marked_from) = (Mark::default(), self.connection.new_id());
         }
         Some((tag, *response))
+    }
+
+    /// The next response and its tag, if it is an update and has already come.
+    pub(crate) fn ready_update(&mut self) -> Option<(u64, Heading, Vec<Event>)> {
+        match self.peeked.take().or_else(|| self.responses.try_recv().ok())? {
+            Delivery { mark, response: Some((tag, Body::Update(heading, events))) } => {
+                self.pass(mark);
+                Some((tag, heading, events))
+            }
+            other => {
+                self.peeked = Some(other);
+                None
+            }
+        }
     }
 
     /// A later mark is lower while other feeds on the connection are starting.
@@ -370,7 +399,7 @@ impl Subscription {
     /// subscription must not have been refused.
     pub(crate) fn pass_latest_mark(&mut self) {
         let mark = self.connection.activity().mark;
-        if self.responses.is_empty() && !self.responses.is_closed() {
+        if self.peeked.is_none() && self.responses.is_empty() && !self.responses.is_closed() {
             self.pass(mark);
         }
     }

@@ -17,8 +17,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop::{has_budget_remaining, unconstrained};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
-use wire::stream::{Answer, FeedMark, Request, Response};
-use wire::{LastAnswer, Refusal, Stamp, decode, encode};
+use wire::stream::{FeedMark, Request, Response};
+use wire::{Event, LastAnswer, Refusal, Stamp, decode, encode};
 
 use crate::{Heading, Map, Overflow};
 
@@ -87,9 +87,9 @@ impl Mark {
 }
 
 pub(crate) enum Outgoing {
-    Call(u64, Bytes, oneshot::Sender<Response>),
+    Call(u64, Bytes, oneshot::Sender<Box<Response>>),
     /// A call that submits orders. It is shed if it is still here at that time.
-    Orders(u64, Bytes, oneshot::Sender<Response>, Instant),
+    Orders(u64, Bytes, oneshot::Sender<Box<Response>>, Instant),
     Subscribe(u64, Bytes, Subscriber),
     Unsubscribe(u64),
     Mark(u64),
@@ -107,6 +107,8 @@ pub(crate) struct Delivery {
 
 pub(crate) enum Body {
     Decoded(Box<Response>),
+    /// Most responses are updates, and a whole [`Response`] is large to move.
+    Update(Heading, Vec<Event>),
     /// A snapshot or an update, for a subscriber that passes them on.
     Encoded(Box<[u8]>),
 }
@@ -125,7 +127,7 @@ pub(crate) struct Driver {
     writer: FrameWriter,
     queue: mpsc::UnboundedReceiver<Outgoing>,
     shared: Arc<Shared>,
-    calls: Map<u64, oneshot::Sender<Response>>,
+    calls: Map<u64, oneshot::Sender<Box<Response>>>,
     subscribers: Map<u64, Subscriber>,
     last_signed: LastAnswer,
     progress: u64,
@@ -273,7 +275,7 @@ impl Driver {
                 self.subscribers.insert(id, subscriber);
             }
             Outgoing::Orders(_, _, answer, shed_at) if Instant::now() > shed_at => {
-                _ = answer.send(Response::Refused(Refusal::Overloaded));
+                _ = answer.send(Response::Refused(Refusal::Overloaded).into());
             }
             Outgoing::Orders(id, request, answer, _) => {
                 self.send(Outgoing::Call(id, request, answer))
@@ -311,34 +313,43 @@ impl Driver {
         let mut next = Some(first);
         self.counted_bytes = 0;
         while let Some(frame) = next {
-            match self.encoded_item(&frame) {
-                Some((id, body)) => self.publish(id, body).await,
-                None => self.receive(decode(&frame).map_err(io::Error::other)?).await?,
+            if let Some((id, body)) = self.receive(&frame)?
+                && let Some((queue, delivery)) = self.publish(id, body)
+                && !Box::pin(self.wait_for_reader(queue, delivery)).await
+            {
+                self.unsubscribe(id);
             }
             next = self.reader.buffered()?;
         }
         Ok(())
     }
 
-    /// The call's id and the item, if `frame` has one that is to be passed on as it is.
-    fn encoded_item(&mut self, frame: &[u8]) -> Option<(u64, Body)> {
-        let (id, response) = frame.split_first_chunk()?;
-        let (id, heading) = (u64::from_le_bytes(*id), Heading::of(response)?);
-        self.subscribers.get(&id).filter(|it| it.wants_encoded)?;
-        (self.progress, self.newest) = (self.progress + 1, self.newest.max(heading.at.stamp));
-        Some((id, Body::Encoded(response.into())))
-    }
-
-    async fn receive(&mut self, Answer { id, mut response }: Answer) -> io::Result<()> {
-        if let Response::SignedReceipt(abridged) = response {
+    /// Answers a call, or else returns what is for the subscriber with that id.
+    fn receive(&mut self, frame: &[u8]) -> io::Result<Option<(u64, Body)>> {
+        let (id, encoded) = frame.split_first_chunk().ok_or(io::ErrorKind::InvalidData)?;
+        let id = u64::from_le_bytes(*id);
+        if let Some(heading) = Heading::of(encoded)
+            && let Some(Subscriber { wants_encoded, .. }) = self.subscribers.get(&id)
+            && (*wants_encoded || !heading.is_snapshot)
+        {
+            let events = || decode(&encoded[Heading::BYTES..]).map_err(io::Error::other);
+            let body = match wants_encoded {
+                true => Body::Encoded(encoded.into()),
+                false => Body::Update(heading, events()?),
+            };
+            (self.progress, self.newest) = (self.progress + 1, self.newest.max(heading.at.stamp));
+            return Ok(Some((id, body)));
+        }
+        let mut response = Response::read(encoded).map(Box::new).map_err(io::Error::other)?;
+        if let Response::SignedReceipt(abridged) = *response {
             let whole = self.last_signed.complete(abridged).ok_or(io::ErrorKind::InvalidData)?;
-            response = Response::SignedAnswer(whole);
+            *response = Response::SignedAnswer(whole);
         }
         self.progress += u64::from(!matches!(
-            response,
+            *response,
             Response::Refused(_) | Response::Status(_) | Response::Mark(_)
         ));
-        match response {
+        match *response {
             Response::Mark(FeedMark { sent_through, newest, .. }) => {
                 self.mark = Mark { call: id, sent_through, newest };
                 self.newest = self.newest.max(newest);
@@ -348,28 +359,25 @@ impl Driver {
             | Response::Update { at, .. } => self.newest = self.newest.max(at.stamp),
             _ => {}
         }
-        match self.calls.remove(&id) {
-            Some(answer) => drop(answer.send(response)),
-            None => self.publish(id, Body::Decoded(response.into())).await,
-        }
-        Ok(())
+        let Some(answer) = self.calls.remove(&id) else {
+            return Ok(Some((id, Body::Decoded(response))));
+        };
+        _ = answer.send(response);
+        Ok(None)
     }
 
-    async fn publish(&mut self, id: u64, body: Body) {
-        let Some(Subscriber { tag, responses, overflow, .. }) = self.subscribers.get(&id) else {
-            return;
-        };
+    /// Returns the queue and the delivery if it must wait for room there.
+    fn publish(&mut self, id: u64, body: Body) -> Option<(mpsc::Sender<Delivery>, Delivery)> {
+        let Subscriber { tag, responses, overflow, .. } = self.subscribers.get(&id)?;
         let delivery = Delivery { mark: self.mark, response: Some((*tag, body)) };
         // With `send`, Tokio would end the turn after 128, which on a busy thread is fewer than arrive.
-        let taken = match (responses.try_send(delivery), overflow) {
-            (Err(TrySendError::Full(delivery)), Overflow::Wait) => {
-                self.wait_for_reader(responses.clone(), delivery).await
+        match (responses.try_send(delivery).err()?, overflow) {
+            (TrySendError::Full(delivery), Overflow::Wait) => {
+                return Some((responses.clone(), delivery));
             }
-            (sent, _) => sent.is_ok(),
-        };
-        if !taken {
-            self.unsubscribe(id);
+            _ => self.unsubscribe(id),
         }
+        None
     }
 
     /// Keeps the connection alive until a full queue has room. Returns whether it took `delivery`.

@@ -29,6 +29,9 @@ pub struct Heading {
 }
 
 impl Heading {
+    /// The length of its encoding, with the response's variant.
+    pub(crate) const BYTES: usize = 41;
+
     /// Reads it from an encoded [`Response`], if that is either.
     pub fn of(mut response: &[u8]) -> Option<Self> {
         const SNAPSHOT: u8 = 4;
@@ -184,6 +187,7 @@ fn a_heading_is_read_from_a_snapshot_or_an_update_and_from_nothing_else() {
         Response::Update { sequence, at, events: vec![] },
         Response::View { at, view },
     ];
+    assert_eq!(responses[1].clone().into_bytes()[Heading::BYTES..], [0; 4]);
     let heading = |is_snapshot| Some(Heading { is_snapshot, sequence, at });
     assert_eq!(
         responses.map(|it| Heading::of(&it.into_bytes())),

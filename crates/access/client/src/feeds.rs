@@ -1,5 +1,7 @@
 //! Many feeds read through one queue, on as few connections as their server allows.
 
+use std::collections::VecDeque;
+
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll, unfold};
 use tokio::sync::mpsc;
@@ -9,12 +11,14 @@ use wire::Topic;
 use crate::driver::Mark;
 use crate::feed::{Place, Step};
 use crate::resumable::Resumable;
-use crate::{FeedItem, Ledger, Map, Overflow, Result};
+use crate::{FeedItem, Heading, Ledger, Map, Overflow, Result};
 
 /// The most subscriptions that a gateway takes on one connection.
 pub const GATEWAY_SUBSCRIPTIONS_MAX: usize = 4_096;
 /// Tokio gives a task 128 steps in a turn, which on a busy thread is too few for many feeds.
 const ITEMS_PER_STEP: u64 = 64;
+/// The most items that are taken from one connection before the next has its turn.
+const BATCH_ITEMS_MAX: usize = 64;
 
 /// Any number of feeds on connections of their own, read through one queue.
 pub struct Feeds {
@@ -24,14 +28,18 @@ pub struct Feeds {
     numbers: Map<u64, usize>,
     /// The way into each [`Group`]. They are filled in order.
     groups: Vec<mpsc::UnboundedSender<(usize, Place)>>,
-    items: SelectAll<BoxStream<'static, Numbered>>,
+    batches: SelectAll<BoxStream<'static, VecDeque<Numbered>>>,
+    /// What is left of the last batch.
+    items: VecDeque<Numbered>,
     read: u64,
 }
 
 type Numbered = (usize, Result<FeedItem>);
 
-/// The feeds that share one connection, numbered from zero.
+/// The feeds that share one connection.
 struct Group {
+    /// The number of the first. Within the group they are numbered from zero.
+    first: usize,
     source: Resumable,
     places: Vec<Option<Place>>,
     additions: mpsc::UnboundedReceiver<(usize, Place)>,
@@ -40,8 +48,8 @@ struct Group {
 impl Ledger {
     /// An empty set of feeds.
     pub fn feeds(&self) -> Feeds {
-        let (tags, numbers, groups, items, read) = Default::default();
-        Feeds { ledger: self.clone(), tags, numbers, groups, items, read }
+        let (tags, numbers, groups, batches, items, read) = Default::default();
+        Feeds { ledger: self.clone(), tags, numbers, groups, batches, items, read }
     }
 }
 
@@ -53,6 +61,7 @@ impl Feeds {
             self.tags.push(tag);
             self.tags.len() - 1
         });
+        self.items.retain(|it| it.0 != number);
         let (group, index) = (number / self.group_size(), number % self.group_size());
         if group == self.groups.len() {
             self.open_group();
@@ -66,9 +75,14 @@ impl Feeds {
         if self.read.is_multiple_of(ITEMS_PER_STEP) {
             consume_budget().await;
         }
-        match unconstrained(self.items.next()).await {
-            Some((number, item)) => (self.tags[number], item),
-            None => std::future::pending().await,
+        loop {
+            if let Some((number, item)) = self.items.pop_front() {
+                return (self.tags[number], item);
+            }
+            self.items = match unconstrained(self.batches.next()).await {
+                Some(batch) => batch,
+                None => std::future::pending().await,
+            };
         }
     }
 
@@ -80,15 +94,34 @@ impl Feeds {
         let (own, first) = (self.ledger.separate(), self.groups.len() * self.group_size());
         let source = Resumable::new(own.redialer().for_feeds(&own), Overflow::Wait);
         let (sender, additions) = mpsc::unbounded_channel();
-        // `unfold` moves its state several times for each item.
-        let group = Box::new(Group { source, places: vec![], additions });
-        let items = unfold(group, async |mut it| Some((it.next().await, it)));
-        self.items.push(items.map(move |(index, item)| (first + index, item)).boxed());
+        // `unfold` moves its state several times for each batch.
+        let group = Box::new(Group { first, source, places: vec![], additions });
+        self.batches.push(unfold(group, async |mut it| Some((it.next_batch().await, it))).boxed());
         self.groups.push(sender);
     }
 }
 
 impl Group {
+    /// The next item, and the updates that have come behind it.
+    async fn next_batch(&mut self) -> VecDeque<Numbered> {
+        let (index, item) = self.next().await;
+        let mut batch = VecDeque::from([(self.first + index, item)]);
+        while batch.len() < BATCH_ITEMS_MAX
+            && let Some((index, heading, events)) = self.source.ready_update()
+        {
+            let (index, Heading { sequence, at, .. }) = (index as usize, heading);
+            match self.places[index].as_mut().map(|place| place.follow(heading)) {
+                Some(Step::Item(())) => {
+                    let update = FeedItem::Update { sequence, at, events };
+                    batch.push_back((self.first + index, Ok(update)));
+                }
+                Some(Step::Gap | Step::Behind) => self.source.restart(),
+                None => {}
+            }
+        }
+        batch
+    }
+
     async fn next(&mut self) -> Numbered {
         loop {
             let resume = |read| {

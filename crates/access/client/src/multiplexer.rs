@@ -106,6 +106,7 @@ impl<T> Multiplexer<T> {
                         }
                     }
                 }
+                Body::Update(..) => unreachable!("it asked for them encoded"),
                 Body::Decoded(response) => match *response {
                     Response::Refused(Refusal::Unavailable { .. } | Refusal::Overloaded) => {
                         let pause = self.backoff.next(&self.ledger.host().random);

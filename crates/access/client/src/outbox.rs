@@ -60,8 +60,8 @@ impl Entry {
 
 #[derive(Default)]
 struct Queue {
-    /// By number, from 1.
-    commands: BTreeMap<u64, Queued>,
+    /// By number, from 1. The tree moves its values about whenever the first is answered.
+    commands: BTreeMap<u64, Box<Queued>>,
     last_number: u64,
     /// Those that have a command in the queue.
     signers: HashMap<Key, Signer>,
@@ -84,7 +84,7 @@ struct Queued {
     /// If the connection may shed it.
     wait_max: Option<Duration>,
     /// The answer to the latest copy, until its own call takes it.
-    answer: Option<oneshot::Receiver<Response>>,
+    answer: Option<oneshot::Receiver<Box<Response>>>,
     /// The copies that were sent and may have entered the log.
     copies: u32,
     /// Whether the ledger shed it. Only its own call may then send it again.
@@ -144,8 +144,10 @@ impl Outbox {
         self.0.lock().signers.get(signer).is_some_and(|it| it.closes.iter().any(|it| *it < count))
     }
 
-    pub fn drop_expired(&self, now: Stamp) {
+    /// It asks for the ledger's clock only if some command has been abandoned.
+    pub fn drop_expired(&self, now: impl FnOnce() -> Option<Stamp>) {
         let queue = &mut *self.0.lock();
+        let Some(now) = queue.abandoned.first().and_then(|_| now()) else { return };
         while let Some(&(deadline, number)) = queue.abandoned.first()
             && deadline < now
         {
@@ -183,7 +185,7 @@ impl Outbox {
             is_shed: false,
             is_overtaken: false,
         };
-        queue.commands.insert(number, queued);
+        queue.commands.insert(number, Box::new(queued));
         (signer.queued, signer.last_command) = (signer.queued + 1, number);
         match kind {
             CommandKind::Cancel => signer.last_cancel = number,
@@ -228,7 +230,7 @@ impl Place {
 
     /// Sees that this command is on `connection`, behind all earlier ones, and returns where its
     /// answer will come. That is `None` if the connection has ended, or the command is overtaken.
-    pub fn send(&self, connection: &Connection) -> Option<oneshot::Receiver<Response>> {
+    pub fn send(&self, connection: &Connection) -> Option<oneshot::Receiver<Box<Response>>> {
         let queue = &mut *self.outbox.0.lock();
         if connection.is_closed() {
             return None;
@@ -306,7 +308,10 @@ impl Drop for Place {
     fn drop(&mut self) {
         let queue = &mut *self.outbox.0.lock();
         let is_live = |it: &Queued| it.copies > 0 && !it.is_shed && !it.is_overtaken;
-        match self.stays_until.filter(|_| queue.commands.get(&self.number).is_some_and(is_live)) {
+        match self
+            .stays_until
+            .filter(|_| queue.commands.get(&self.number).is_some_and(|it| is_live(it)))
+        {
             Some(deadline) => _ = queue.abandoned.insert((deadline, self.number)),
             None => _ = queue.commands.remove(&self.number),
         }

@@ -130,7 +130,7 @@ impl Redialer {
             if let Some(connection) = self.state.current() {
                 return connection;
             }
-            changes.changed().await.expect("the line holds the sender");
+            Box::pin(changes.changed()).await.expect("the line holds the sender");
         }
     }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use wire::Refusal;
 use wire::stream::{Request, Response};
+use wire::{Event, Refusal};
 
 use crate::backoff::Backoff;
 use crate::driver::Mark;
-use crate::{Connection, Ledger, Overflow, Subscription};
+use crate::{Connection, Heading, Ledger, Overflow, Subscription};
 
 const DOUBLINGS_MAX: u32 = 3;
 /// A server that greets and then falls silent this many times in a row may be unable to send here.
@@ -120,6 +120,11 @@ impl Resumable {
                 None => self.restart(),
             }
         }
+    }
+
+    /// What [`next`](Self::next) would give, if it is an update and has already come.
+    pub fn ready_update(&mut self) -> Option<(u64, Heading, Vec<Event>)> {
+        self.subscription.as_mut()?.ready_update()
     }
 
     /// Sends one more request, which `resume` must give from now on.

@@ -3,18 +3,18 @@
 //! Of a command that is not listed, a copy may have been sent by an earlier process. Forgetting that
 //! a command is unsent is therefore always safe.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use wire::{Command, RequestId, Stamp};
 
-/// Past this, the command with the earliest deadline is forgotten.
+/// Past this, the quarter with the earliest deadlines is forgotten.
 const COMMANDS_MAX: usize = 1 << 17;
 
 /// Shared by all of a client's handles on one ledger.
 #[derive(Default)]
-pub(crate) struct Unsent(Mutex<BTreeMap<(Stamp, RequestId), State>>);
+pub(crate) struct Unsent(Mutex<HashMap<(Stamp, RequestId), State>>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -81,7 +81,9 @@ impl Unsent {
             }
         };
         if commands.len() > COMMANDS_MAX {
-            commands.pop_first();
+            let mut keys = Vec::from_iter(commands.keys().copied());
+            let (earliest, ..) = keys.select_nth_unstable(COMMANDS_MAX / 4);
+            earliest.iter().for_each(|key| _ = commands.remove(key));
         }
         match before {
             Some(State::Unsent | State::Sending) => OtherCopies::None,
@@ -89,4 +91,20 @@ impl Unsent {
             None => OtherCopies::Unknown,
         }
     }
+}
+
+#[test]
+fn past_its_limit_it_forgets_the_earliest_deadlines() {
+    let command = |deadline| Command {
+        deployment: wire::DeploymentId([0; 16]),
+        ledger: wire::LedgerId::VENUE,
+        signer: wire::Key::FUND,
+        request: RequestId([0; 16]),
+        deadline: Stamp(deadline as u64),
+        action: wire::Action::barrier(None),
+    };
+    let unsent = Unsent::default();
+    (0..=COMMANDS_MAX).rev().for_each(|it| unsent.add(&command(it)));
+    let is_known = |deadline: &usize| unsent.forget(&command(*deadline)) == OtherCopies::None;
+    assert!((0..=COMMANDS_MAX).filter(is_known).eq(COMMANDS_MAX / 4..=COMMANDS_MAX));
 }

@@ -55,15 +55,16 @@ impl Caller {
     }
 
     /// Signs and sends one command.
-    pub async fn call(
+    pub fn call(
         &self,
         ledger: &Ledger,
         key: &SecretKey,
         action: Action,
-    ) -> client::Result<Receipt> {
-        let (receipt, command) = ledger.call(key, action, |it| self.note_sent(it)).await?;
-        self.0.told.lock().push(command.acknowledged(&receipt));
-        Ok(receipt)
+    ) -> impl Future<Output = client::Result<Receipt>> {
+        ledger.call(key, action, |it| self.note_sent(it)).map_ok(|(receipt, command)| {
+            self.0.told.lock().push(command.acknowledged(&receipt));
+            receipt
+        })
     }
 
     fn note_sent(&self, command: &Command) -> Unacknowledged {

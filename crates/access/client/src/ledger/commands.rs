@@ -1,5 +1,7 @@
 //! Sending commands: in the order submitted, and never called refused while a copy may have run.
 
+use std::pin::pin;
+
 use tokio::time::{timeout, timeout_at};
 use wire::stream::{Request, Response};
 use wire::*;
@@ -117,7 +119,7 @@ impl Ledger {
         if let Action::Report { .. } = action {
             return Box::pin(self.execute_report(called, key, action)).await;
         }
-        Ok(self.call_as_of(called, key, action, |_| ()).await?.0.outcome?)
+        Ok(self.call_as_of(Some(called), key, action, |_| ()).await?.0.outcome?)
     }
 
     async fn execute_report(
@@ -126,8 +128,9 @@ impl Ledger {
         key: &dyn Signer,
         report: Action,
     ) -> Result<Done> {
-        let run =
-            async || Ok(self.call_as_of(called, key, report.clone(), |_| ()).await?.0.outcome?);
+        let run = async || {
+            Ok(self.call_as_of(Some(called), key, report.clone(), |_| ()).await?.0.outcome?)
+        };
         match run().await {
             Err(Error::Refused(why))
                 if (why == Refusal::PricesStale
@@ -142,35 +145,39 @@ impl Ledger {
 
     /// Signs and submits `action` once, in this handle's session as [`execute`](Self::execute) does. The
     /// receipt comes with what `note` made of the command, just before it was sent.
-    pub async fn call<T>(
+    pub fn call<T>(
         &self,
         key: &dyn Signer,
         action: Action,
         note: impl FnOnce(&Command) -> T,
-    ) -> Result<(Receipt, T)> {
-        self.call_as_of(Called::now(self.host()), key, action, note).await
+    ) -> impl Future<Output = Result<(Receipt, T)>> {
+        self.call_as_of(None, key, action, note)
     }
 
+    /// Unless the user `called` earlier, the deadline counts from the first poll.
+    ///
+    /// A busy client has thousands of these futures, and pays for each byte of them. So whatever
+    /// seldom waits is boxed.
     async fn call_as_of<T>(
         &self,
-        called: Called,
+        called: Option<Called>,
         key: &dyn Signer,
         action: Action,
         note: impl FnOnce(&Command) -> T,
     ) -> Result<(Receipt, T)> {
-        let left = Span(self.life_of(&action).0.saturating_sub(called.age(self.host()).0));
+        let (now, signer) = (Called::now(self.host()), key.public());
+        let called = called.unwrap_or(now);
+        let left = Span(self.life_of(&action).0.saturating_sub(called.until(now).0));
         let first_count = || self.host().random.u64() >> 1;
-        let turn = self.0.lines.join(key.public(), &action, left.into(), Some(&first_count));
-        let opens_risk = action.opens_risk();
-        let drafting = self.draft_as_of(called, turn.count, key.public(), action);
-        let command = timeout_at(turn.ends_at, drafting)
-            .await
-            .map_err(|_| self.expired(left, opens_risk))??;
+        let turn = self.0.lines.join(signer, &action, left.into(), Some(&first_count));
         let holder = Holder::ThisCall(turn.count.and(key.secret()));
-        let signed = Box::new(match key.secret() {
-            Some(secret) => command.sign(secret),
-            None => Box::pin(self.sign_in_time(called, command, key)).await?,
-        });
+        let signed =
+            match key.secret().and_then(|it| Some((it, self.kept_for(&action, called, now)?))) {
+                Some((secret, (timeline, stamp))) => Box::new(
+                    self.draft_naming(timeline, turn.count, signer, action, stamp).sign(secret),
+                ),
+                None => Box::pin(self.read_and_sign((called, left), &turn, key, action)).await?,
+            };
         if self.uses_gateway() && !self.has_time(&signed.command) {
             self.0.unsent.forget(&signed.command);
             self.redialer().leave_if_slower_than(self.life_of(&signed.command.action).into());
@@ -178,6 +185,22 @@ impl Ledger {
         }
         let noted = note(&signed.command);
         Ok((self.settle(signed, holder, turn).await?, noted))
+    }
+
+    /// Its reads must end within the time that was `left` of the command's life.
+    async fn read_and_sign(
+        &self,
+        (called, left): (Called, Span),
+        turn: &Turn<'_>,
+        key: &dyn Signer,
+        action: Action,
+    ) -> Result<Box<Signed>> {
+        let opens_risk = action.opens_risk();
+        let drafting = self.draft_as_of(called, turn.count, key.public(), action);
+        let command = timeout_at(turn.ends_at, drafting)
+            .await
+            .map_err(|_| self.expired(left, opens_risk))??;
+        self.sign_in_time(called, command, key).await.map(Box::new)
     }
 
     /// Passes on someone else's command, in order with their others. Whenever it may have run, any
@@ -198,7 +221,7 @@ impl Ledger {
     ) -> Result<Forwarded, Refusal> {
         let (request, signed) = encode_submission(signed.into(), encoding);
         self.0.unsent.forget(&signed.command);
-        match self.send(&signed.command, request, Holder::Stranger, None).await {
+        match self.send(&signed.command, request, Holder::Stranger, None).await.map(|it| *it) {
             Ok(Response::Receipt(receipt)) => Ok(Forwarded::Receipt(receipt)),
             Ok(Response::SignedAnswer(receipt)) => Ok(Forwarded::Signed(receipt)),
             Ok(_) => Err(Error::Protocol { expected: "a receipt" }.into_refusal()),
@@ -238,8 +261,7 @@ impl Ledger {
         holder: Holder<'_>,
         turn: Turn<'_>,
     ) -> Result<Receipt> {
-        let unsent = &self.0.unsent;
-        unsent.begin(&signed.command);
+        self.0.unsent.begin(&signed.command);
         let signers = self.0.signers.as_ref().inspect(|it| self.prepare_signers(it));
         let (request, signed) = encode_submission(signed, signers.map(|_| Encoding::Borsh));
         let mut answer = self.send(&signed.command, request, holder, Some(turn)).await;
@@ -250,6 +272,16 @@ impl Ledger {
             *in_doubt |=
                 matches!(holder, Holder::Caller) && is_too_new(&signed.command.action, refusal);
         }
+        self.conclude(signed, holder, answer.map(|it| *it))
+    }
+
+    fn conclude(
+        &self,
+        signed: Box<Signed>,
+        holder: Holder<'_>,
+        answer: Result<Response, Failure>,
+    ) -> Result<Receipt> {
+        let unsent = &self.0.unsent;
         if let Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. }))
         | Err(Failure { refusal: Some(refusal), .. }) = &answer
             && (is_out_of_time(refusal) || *refusal == Refusal::OutcomeForgotten)
@@ -315,16 +347,16 @@ impl Ledger {
         signers: &Signers,
         signed: &Signed,
         holder: Holder<'_>,
-        answer: Result<Response, Failure>,
-    ) -> Result<Response, Failure> {
-        let said = match answer {
+        answer: Result<Box<Response>, Failure>,
+    ) -> Result<Box<Response>, Failure> {
+        let said = match answer.as_deref() {
             Ok(Response::SignedAnswer(it)) => {
-                match self.verified_receipt(signers, &signed.command, &it).await {
-                    Ok(receipt) => return Ok(Response::Receipt(receipt)),
+                match self.verified_receipt(signers, &signed.command, it).await {
+                    Ok(receipt) => return Ok(Response::Receipt(receipt).into()),
                     Err(error) => Refusal::invalid(error),
                 }
             }
-            Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. })) => refusal,
+            Ok(Response::Receipt(Receipt { outcome: Err(refusal), .. })) => refusal.clone(),
             Ok(_) => Refusal::invalid("that it ran"),
             // The remedy is more signatures on the same command, which still runs only once.
             Err(Failure { refusal: Some(Refusal::QuorumShort { .. }), .. })
@@ -332,7 +364,9 @@ impl Ledger {
             {
                 return answer;
             }
-            Err(Failure { refusal: Some(it), in_doubt: false }) if !is_inadmissible(signed) => it,
+            Err(Failure { refusal: Some(it), in_doubt: false }) if !is_inadmissible(signed) => {
+                it.clone()
+            }
             Err(_) => return answer,
         };
         self.confirm(signed, holder, said).await
@@ -344,7 +378,7 @@ impl Ledger {
         signed: &Signed,
         holder: Holder<'_>,
         refusal: Refusal,
-    ) -> Result<Response, Failure> {
+    ) -> Result<Box<Response>, Failure> {
         // A caller that resends its own exits must hear of their shedding at once.
         let (action, options) = (&signed.command.action, &self.0.options);
         let is_given_up = action.opens_risk()
@@ -359,7 +393,7 @@ impl Ledger {
         }
         if let Some(turn) = self.inquiry().await {
             if let Some(receipt) = self.signed_receipt(&signed.command).await {
-                return Ok(Response::Receipt(receipt));
+                return Ok(Response::Receipt(receipt).into());
             }
             if let Some(direct) = &self.0.direct
                 && let Some(answer) = direct.second_opinion(signed).await
@@ -383,16 +417,16 @@ impl Ledger {
         command: &Command,
         key: Option<&SecretKey>,
         refusal: Refusal,
-    ) -> Result<Response, Failure> {
+    ) -> Result<Box<Response>, Failure> {
         match self.fate_of_shed(command, key).await {
             Some(Fate::NeverRuns) => Err(Failure { refusal: Some(refusal), in_doubt: false }),
-            Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt)),
+            Some(Fate::Decided(receipt)) => Ok(Response::Receipt(receipt).into()),
             None => Err(Failure { refusal: Some(refusal), in_doubt: true }),
         }
     }
 
     /// The replicas' final answer to the same bytes, which those of any version can give.
-    async fn second_opinion(&self, signed: &Signed) -> Option<Result<Response, Failure>> {
+    async fn second_opinion(&self, signed: &Signed) -> Option<Result<Box<Response>, Failure>> {
         timeout(CONFIRMATION_TIME_MAX, self.connection()).await.ok()?;
         let (request, _) = encode_submission(signed.clone().into(), None);
         match self.send(&signed.command, request, Holder::Caller, None).await {
@@ -426,11 +460,9 @@ impl Ledger {
         request: Vec<u8>,
         holder: Holder<'_>,
         turn: Option<Turn<'_>>,
-    ) -> Result<Response, Failure> {
+    ) -> Result<Box<Response>, Failure> {
         let outbox = &self.0.lines.outbox;
-        if let Some(now) = self.redialer().clock().now() {
-            outbox.drop_expired(now);
-        }
+        outbox.drop_expired(|| self.redialer().clock().now());
         // A stranger resends its own commands in order, and could fill the memory by hanging up.
         let stays = !holder.is_stranger() || self.uses_gateway();
         let (entry, mut refusal) =
@@ -441,8 +473,10 @@ impl Ledger {
             }
             None => outbox.join(entry),
         };
-        let sending = self.keep_sending(command, &place, holder, &mut refusal);
-        let answer = timeout(self.0.options.patience, sending).await.ok().flatten();
+        let answer = {
+            let sending = pin!(self.keep_sending(command, &place, holder, &mut refusal));
+            timeout(self.0.options.patience, sending).await.ok().flatten()
+        };
         answer
             .inspect(|_| place.settled())
             .ok_or_else(|| Failure { refusal, in_doubt: place.leave() })
@@ -476,7 +510,7 @@ impl Ledger {
         place: &Place,
         holder: Holder<'_>,
         last: &mut Option<Refusal>,
-    ) -> Option<Response> {
+    ) -> Option<Box<Response>> {
         let insists = self.0.options.resend_when_overloaded && !command.action.opens_risk();
         let (mut backoff, mut is_shed) = (Backoff::default(), false);
         loop {
@@ -489,21 +523,24 @@ impl Ledger {
             }
             let Some(answer) = place.send(&connection) else {
                 match place.is_overtaken() {
-                    true => return Box::pin(self.answer_overtaken(command, place, last)).await,
+                    true => {
+                        let answer = Box::pin(self.answer_overtaken(command, place, last));
+                        return answer.await.map(Box::new);
+                    }
                     false => continue,
                 }
             };
             is_shed = false;
             let tests_gateway = self.uses_gateway() && self.has_time(command);
-            let refusal = match answer.await {
-                Ok(Response::Refused(refusal)) => last.insert(refusal),
-                Ok(response) => {
+            let Ok(response) = answer.await else { continue };
+            let refusal = match *response {
+                Response::Refused(refusal) => last.insert(refusal),
+                _ => {
                     if tests_gateway {
                         leave_if_nothing_runs(&connection, place, &response);
                     }
                     return Some(response);
                 }
-                Err(_) => continue,
             };
             // A leader that is deposed with a command in its log refuses it in these same words.
             if self.redialer().reroute(&connection, refusal) {
@@ -521,7 +558,7 @@ impl Ledger {
                     place.settled();
                     return None;
                 }
-                Some(Fate::Decided(receipt)) => return Some(Response::Receipt(receipt)),
+                Some(Fate::Decided(receipt)) => return Some(Response::Receipt(receipt).into()),
                 None => {}
             }
             Box::pin(self.pause(&mut backoff)).await;

@@ -12,7 +12,7 @@ use crate::{Connection, Error, Result};
 
 /// Asks a gateway once. It is left if it has lost the ledger and no other call waits.
 pub(super) async fn read_or_leave(connection: &Connection, query: Bytes) -> Option<Response> {
-    let response = connection.call_encoded(query).await.ok()?;
+    let response = *connection.call_encoded(query).await.ok()?;
     if matches!(response, Response::Refused(Refusal::Unavailable { .. }))
         && connection.activity().calls == 0
     {

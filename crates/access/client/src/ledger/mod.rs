@@ -256,11 +256,35 @@ impl Ledger {
         // In this order, a restore that gives the numbers other meanings cannot slip between.
         let timeline = self.timeline_for(&action).await?;
         self.check_numbers(&action).await?;
-        let mut command = self.draft(call, signer, action, self.stamp_at(called).await?);
+        Ok(self.draft_naming(timeline, call, signer, action, self.stamp_at(called).await?))
+    }
+
+    /// What [`draft_as_of`](Self::draft_as_of) would wait for, if it is all at hand `now`: the timeline
+    /// to name, and the ledger's clock when the user `called`.
+    fn kept_for(
+        &self,
+        action: &Action,
+        called: Called,
+        now: Called,
+    ) -> Option<(Option<Timeline>, Stamp)> {
+        let clock = self.kept_clock(now).filter(|_| !matches!(action, Action::Report { .. }))?;
+        let timeline = self.kept_timeline(action, now).filter(|_| self.are_numbers_kept(action))?;
+        Some((timeline, Stamp(clock.0.saturating_sub(called.until(now).0))))
+    }
+
+    fn draft_naming(
+        &self,
+        timeline: Option<Timeline>,
+        call: Option<u64>,
+        signer: Key,
+        action: Action,
+        now: Stamp,
+    ) -> Command {
+        let mut command = self.draft(call, signer, action, now);
         if let Some(timeline) = timeline {
             command.request = command.request.naming(timeline, &command.action);
         }
-        Ok(self.note_unsent(command))
+        self.note_unsent(command)
     }
 
     async fn stamp_at(&self, called: Called) -> Result<Stamp> {
@@ -376,7 +400,7 @@ impl Ledger {
             let connection = self.connection().await;
             let answer = match may_leave {
                 true => Box::pin(leaving::read_or_leave(&connection, request.clone())).await,
-                false => connection.call_encoded(request.clone()).await.ok(),
+                false => connection.call_encoded(request.clone()).await.ok().map(|it| *it),
             };
             let refusal = match answer {
                 Some(Response::Refused(refusal)) => last.insert(refusal),

@@ -35,19 +35,24 @@ struct Kept {
 
 impl Ledger {
     pub(super) async fn check_numbers(&self, action: &Action) -> Result<()> {
-        let numbers = self.meanings().later_numbers(action);
-        if numbers.is_empty() {
+        if self.are_numbers_kept(action) {
             return Ok(());
         }
-        match self.age_of_names(&numbers) {
-            Some(age) if age < NAMES_KEPT => {
-                if age >= RENEWAL_AGE {
-                    self.0.names.read.begin(|| self.clone().renew_names(false));
-                }
-                Ok(())
-            }
-            _ => self.within_patience(self.check_afresh(&numbers)).await,
+        let numbers = self.meanings().later_numbers(action);
+        self.within_patience(self.check_afresh(&numbers)).await
+    }
+
+    /// Whether that check passes with no wait.
+    pub(super) fn are_numbers_kept(&self, action: &Action) -> bool {
+        let numbers = self.meanings().later_numbers(action);
+        if numbers.is_empty() {
+            return true;
         }
+        let age = self.age_of_names(&numbers).filter(|age| *age < NAMES_KEPT);
+        if age >= Some(RENEWAL_AGE) {
+            self.0.names.read.begin(|| self.clone().renew_names(false));
+        }
+        age.is_some()
     }
 
     async fn check_afresh(&self, numbers: &[Number]) -> Result<()> {

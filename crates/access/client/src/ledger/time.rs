@@ -36,10 +36,10 @@ impl Ledger {
     /// An estimate of the ledger's clock. The first call waits for a connection. The clock is read
     /// afresh every few minutes, and after a deadline that it refused unexpectedly.
     pub async fn now(&self) -> Result<Stamp> {
-        let clock = self.redialer().clock();
-        if let Some(now) = clock.now().filter(|now| !clock.is_stale() && self.is_believed(*now)) {
+        if let Some(now) = self.kept_clock(Called::now(self.host())) {
             return Ok(now);
         }
+        let clock = self.redialer().clock();
         let read = async {
             loop {
                 self.0.clock.read.finish(|| self.reading_clock()).await?;
@@ -49,6 +49,11 @@ impl Ledger {
             }
         };
         self.within_patience(read).await
+    }
+
+    /// The ledger's clock at `now`, if that takes no read.
+    pub(super) fn kept_clock(&self, now: Called) -> Option<Stamp> {
+        self.redialer().clock().fresh_at(now).filter(|it| self.is_believed(*it))
     }
 
     /// Boxing it hides its type, which would otherwise contain itself.

@@ -44,25 +44,30 @@ impl Reading {
 impl Ledger {
     /// What the id of a command for `action` should name, if anything.
     pub(super) async fn timeline_for(&self, action: &Action) -> Result<Option<Timeline>> {
+        match self.kept_timeline(action, Called::now(self.host())) {
+            Some(kept) => Ok(kept),
+            None => self.within_patience(self.await_timeline()).await.map(Some),
+        }
+    }
+
+    /// The same, if it takes no wait.
+    pub(super) fn kept_timeline(&self, action: &Action, now: Called) -> Option<Option<Timeline>> {
         if action.may_cross_a_restore() {
-            return Ok(None);
+            return Some(None);
         }
         let is_trade = !action.can_be_saved();
         let kept = if is_trade { KEPT_FOR_TRADES } else { KEPT };
-        let last = self.0.timeline.last.lock().as_ref().map(|it| {
+        let (timeline, age, has_moved) = self.0.timeline.last.lock().as_ref().map(|it| {
             let has_moved = it.connection.as_ref().is_none_or(Connection::is_closed);
-            (it.timeline, it.read_at.age(self.host()), has_moved)
-        });
-        match last {
-            // No order waits for a read just after an election.
-            Some((timeline, age, has_moved)) if age < kept && (is_trade || !has_moved) => {
-                if has_moved || age.0 >= kept.0 / 2 {
-                    self.0.timeline.read.begin(|| self.clone().renew_timeline());
-                }
-                Ok(Some(timeline))
+            (it.timeline, it.read_at.until(now), has_moved)
+        })?;
+        // No order waits for a read just after an election.
+        (age < kept && (is_trade || !has_moved)).then(|| {
+            if has_moved || age.0 >= kept.0 / 2 {
+                self.0.timeline.read.begin(|| self.clone().renew_timeline());
             }
-            _ => self.within_patience(self.await_timeline()).await.map(Some),
-        }
+            Some(timeline)
+        })
     }
 
     async fn await_timeline(&self) -> Result<Timeline> {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use client::FeedItem;
 use faults::Alarm;
 use rand::rngs::SmallRng;
 use tokio::time::{Instant, timeout};
@@ -14,7 +13,7 @@ use super::loading::Loaded;
 use super::orders::{Orders, commands};
 use super::pace::{Metronome, Mix, Popularity, zipf};
 use super::trader::{Quotes, Trader};
-use super::wires::{Input, Wires};
+use super::wires::{Answer, Input, News, Wires};
 use crate::cue::{Part, Word};
 use crate::measure::{AtHome, Count, NEVER, Tally, Wait};
 use crate::scenario::{Backlog, Scenario, Stretch};
@@ -342,10 +341,12 @@ impl<'a> Traffic<'a> {
     fn take(&mut self, input: Input) -> Result<()> {
         let Self { crowd, orders, liens, .. } = self;
         crowd.now = self.start.elapsed();
-        self.wires.in_flight -= usize::from(!matches!(input, Input::Feed { .. }));
+        self.wires.in_flight -=
+            usize::from(matches!(input, Input::Answer(_) | Input::Backlog { .. }));
         let since_start = |stamp: Stamp| Duration::from(stamp.since(self.start_stamp));
         match input {
-            Input::Answer { trader, due, began, action, result } => {
+            Input::Answer(answer) => {
+                let Answer { trader, due, began, action, result } = *answer;
                 crowd.tally.waited(Wait::Sending, due, began - (self.start + due), 1);
                 crowd.cut = result.as_ref().map_or(crowd.now, |it| since_start(it.stamp));
                 let result = result.map(|receipt| receipt.outcome);
@@ -368,17 +369,19 @@ impl<'a> Traffic<'a> {
             Input::Backlog { accepted } => {
                 crowd.tally.count(Count::BacklogAccepted, accepted.into())
             }
-            Input::Feed { trader, ledger, item } => match item? {
-                FeedItem::Snapshot { at, view, .. } => {
-                    self.snapshots += 1;
-                    (crowd.heights[ledger.index()], crowd.cut) = (at.height, since_start(at.stamp));
-                    crowd.snapshot(orders, trader, ledger, &view);
+            Input::Feed { trader, ledger, at, news } => {
+                (crowd.heights[ledger.index()], crowd.cut) = (at.height, since_start(at.stamp));
+                match news {
+                    News::Snapshot(view) => {
+                        self.snapshots += 1;
+                        crowd.snapshot(orders, trader, ledger, &view);
+                    }
+                    News::Update(events) => {
+                        events.iter().for_each(|event| crowd.event(orders, trader, event));
+                    }
                 }
-                FeedItem::Update { at, events, .. } => {
-                    (crowd.heights[ledger.index()], crowd.cut) = (at.height, since_start(at.stamp));
-                    events.iter().for_each(|event| crowd.event(orders, trader, event));
-                }
-            },
+            }
+            Input::FeedRefused(error) => return Err((*error).into()),
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::{Client, FeedItem, Feeds, Ledger};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
-use wire::{Action, Key, LedgerId, Receipt, SecretKey, Topic};
+use wire::{Action, BlockInfo, Event, Key, LedgerId, Receipt, SecretKey, Topic, View};
 
 use crate::caller::Caller;
 
@@ -15,24 +15,45 @@ const OPENING_MAX: usize = 64;
 /// The first tag of the feeds that all traders share.
 const NO_TRADER: u64 = u64::MAX / 2;
 
+pub struct Answer {
+    pub trader: usize,
+    pub due: Duration,
+    /// When the thread got round to signing it.
+    pub began: Instant,
+    pub action: Action,
+    pub result: client::Result<Receipt>,
+}
+
+/// Most are updates, so the larger kinds are boxed.
 pub enum Input {
-    Answer {
-        trader: usize,
-        due: Duration,
-        /// When the thread got round to signing it.
-        began: Instant,
-        action: Action,
-        result: client::Result<Receipt>,
-    },
+    Answer(Box<Answer>),
     Feed {
         trader: usize,
         ledger: LedgerId,
-        item: client::Result<FeedItem>,
+        at: BlockInfo,
+        news: News,
     },
+    FeedRefused(Box<client::Error>),
     /// An operation of a backlog has been accepted, or given up.
     Backlog {
         accepted: bool,
     },
+}
+
+pub enum News {
+    Snapshot(Box<View>),
+    Update(Vec<Event>),
+}
+
+impl Input {
+    fn of_feed(trader: usize, ledger: LedgerId, item: client::Result<FeedItem>) -> Self {
+        let (at, news) = match item {
+            Ok(FeedItem::Snapshot { at, view, .. }) => (at, News::Snapshot(view.into())),
+            Ok(FeedItem::Update { at, events, .. }) => (at, News::Update(events)),
+            Err(error) => return Self::FeedRefused(error.into()),
+        };
+        Self::Feed { trader, ledger, at, news }
+    }
 }
 
 pub struct Wires {
@@ -103,7 +124,7 @@ impl Wires {
         tokio::spawn(async move {
             let began = Instant::now();
             let result = caller.call(&ledger, &key, action.clone()).await;
-            let _ = queue.send(Input::Answer { trader, due, began, action, result });
+            let _ = queue.send(Input::Answer(Answer { trader, due, began, action, result }.into()));
         });
     }
 
@@ -122,7 +143,7 @@ async fn forward_all(ledger: LedgerId, mut feeds: Feeds, queue: mpsc::UnboundedS
     loop {
         let (tag, item) = feeds.next().await;
         let trader = if tag >= NO_TRADER { 0 } else { tag as usize };
-        let _ = queue.send(Input::Feed { trader, ledger, item });
+        let _ = queue.send(Input::of_feed(trader, ledger, item));
     }
 }
 
@@ -136,6 +157,6 @@ async fn forward_one(
     loop {
         let item = feed.next().await;
         turn.take();
-        let _ = queue.send(Input::Feed { trader, ledger: LedgerId::VENUE, item });
+        let _ = queue.send(Input::of_feed(trader, LedgerId::VENUE, item));
     }
 }
