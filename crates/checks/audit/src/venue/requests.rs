@@ -43,7 +43,7 @@ impl Requests {
     }
 
     fn of(&self, owner: Key) -> impl Iterator<Item = Request> {
-        let first = (owner, LienId { ledger: LedgerId(0), number: 0 });
+        let first = (owner, LienId { ledger: LedgerId(0), serial: 0 });
         let liens = self.owners.range(first..).take_while(move |it| it.0 == owner);
         let requests = liens.flat_map(|(_, lien)| &self.waiting[lien].requests);
         requests.copied().filter(move |it| it.owner == owner)
