@@ -45,3 +45,16 @@ impl Activity {
 fn place(topic: &Topic) -> usize {
     (hash(topic) >> (u32::BITS - PLACE_BITS)) as usize
 }
+
+#[test]
+fn a_restore_hides_no_update_from_a_hub_that_has_yet_to_reach_it() {
+    let (activity, account) = (Activity::default(), wire::Key([7; 32]));
+    let events = vec![wire::Event::Breach { account, figures: None }];
+    let effects = wire::Effects { events, ..Default::default() };
+    for number in [9, 4] {
+        let at = wire::BlockInfo { number, ..Default::default() };
+        activity.note(&crate::Encoder::default().encode(at, wire::Stamp(0), &effects).group());
+    }
+    let is_quiet = |after| activity.is_quiet_after(after, &Topic::Account { account });
+    assert_eq!([8, 9].map(is_quiet), [false, true]);
+}

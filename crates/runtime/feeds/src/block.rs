@@ -54,3 +54,17 @@ impl From<Ungrouped> for Block {
         Self { at, previous, restored, bytes, copies, events }
     }
 }
+
+#[test]
+fn a_window_groups_only_the_blocks_that_are_read() {
+    let (mut window, mut encoder) = (crate::Window::default(), crate::Encoder::default());
+    let events = vec![wire::Event::Breach { account: wire::Key([7; 32]), figures: None }];
+    let mut encode = |number: u64| {
+        let effects =
+            wire::Effects { previous: number - 1, events: events.clone(), ..Default::default() };
+        encoder.encode(BlockInfo { number, ..BlockInfo::default() }, Stamp(0), &effects)
+    };
+    (1..=3).for_each(|it| window.push(encode(it).into(), &wire::Protocol::default(), false));
+    assert_eq!(*window.get(2).unwrap().events(), encode(2).group());
+    assert_eq!([1, 2, 3].map(|it| window.get(it).unwrap().grouping_work()), [2, 0, 2]);
+}

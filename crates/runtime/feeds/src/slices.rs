@@ -277,6 +277,33 @@ mod tests {
     }
 
     #[test]
+    fn an_accounts_events_share_an_update_wherever_they_have_its_key() {
+        let (account, asset, amount) = (sub_account(1), wire::AssetId(0), wire::Amount(1));
+        let paid = Event::Paid { payout: wire::PayoutId(1), to: account, asset, amount };
+        for events in [[paid.clone(), breach(account)], [breach(account), paid.clone()]] {
+            let block = encode(events.to_vec());
+            for topic in [Topic::Account { account }, Topic::Collateral { account }] {
+                let own = updates(&block, slice_of(&topic)).filter(|it| it.0 == topic);
+                assert_eq!(Vec::from_iter(own.map(|it| it.1)), [wire::encode(&events[..])]);
+            }
+        }
+    }
+
+    #[test]
+    fn the_list_has_every_event_in_order_even_those_that_no_feed_carries() {
+        let events = vec![
+            breach(sub_account(2)),
+            Event::Settlement { finished: true },
+            breach(sub_account(1)),
+        ];
+        let (effects, mut encoder) = (Effects { events, ..Effects::default() }, Encoder::default());
+        for _ in 0..2 {
+            let block = encoder.encode(BlockInfo::default(), Stamp(0), &effects);
+            assert_eq!(block.list(), wire::encode(&effects.events));
+        }
+    }
+
+    #[test]
     fn one_parents_sub_accounts_spread_over_the_slices() {
         let mut counts = [0; SLICES];
         (0..25_600)

@@ -85,6 +85,33 @@ async fn a_reader_of_many_feeds_gets_thousands_of_updates_in_one_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_set_of_feeds_notices_a_gap_among_updates_that_came_together() {
+    let replicas = Scripted::start().await;
+    let mut feeds = replicas.connect(Options::default()).feeds();
+    feeds.add(0, Topic::Prices);
+    feeds.next().await.1.unwrap();
+    replicas.script().skip = Some(4);
+    replicas.script().block = 7;
+    sleep(100 * MS).await;
+    for expected in ["1", "2", "3", "snapshot 7"] {
+        assert_eq!(describe(feeds.next().await.1.unwrap()), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_is_replaced_in_its_set_gives_none_of_the_updates_that_had_come() {
+    let replicas = Scripted::start().await;
+    let mut feeds = replicas.connect(Options::default()).feeds();
+    feeds.add(0, Topic::Prices);
+    feeds.next().await.1.unwrap();
+    replicas.script().block = 7;
+    sleep(100 * MS).await;
+    assert_eq!(describe(feeds.next().await.1.unwrap()), "1");
+    feeds.add(0, Topic::Links);
+    assert_eq!(describe(feeds.next().await.1.unwrap()), "snapshot 7");
+}
+
+#[tokio::test(start_paused = true)]
 async fn records_come_from_whichever_replica_has_the_next_one() {
     let replicas = Scripted::start().await;
     let mut records = replicas.connect(Options::default()).records(0);
