@@ -96,6 +96,7 @@ async fn a_drill_stages_its_events_and_counts_exactly() {
     // The breach was over a second before the link came back.
     assert!(measured["seizure_max_ms"].as_f64() >= Some(1_000.0), "{report}");
     assert!(measured["drain_max_ms"].is_f64() && measured["rejoin_max_ms"].is_f64(), "{report}");
+    assert!(measured["observer_lag_max_ms"].as_f64() > Some(0.0), "{report}");
     // Locks waited for the stopped link for up to 3 s.
     let stages = report["lock_stages"].as_array().unwrap();
     let slowest: f64 = stages.iter().map(|it| it["slowest_ms"].as_f64().unwrap()).sum();

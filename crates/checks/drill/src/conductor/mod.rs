@@ -3,6 +3,7 @@
 mod auditing;
 mod commits;
 mod disks;
+mod lags;
 mod listing;
 mod observer;
 mod oracle;
@@ -131,7 +132,10 @@ impl Conductor<'_> {
         let start = self.start(wait).await?;
         oracle.iter().for_each(|oracle| oracle.begin(start));
         let (stage, duration) = (self.stage, self.scenario.duration);
-        let (measured, staged) = tokio::join!(self.measure(start), stage.play(start));
+        let client = self.client.clone();
+        let lags = lags::sample(&client, start, start + duration);
+        let (measured, staged, lags) = tokio::join!(self.measure(start), stage.play(start), lags);
+        self.findings.observer_lags = lags;
         measured?;
         self.findings.staged = staged;
         self.findings.end = start.elapsed().max(duration);

@@ -44,6 +44,7 @@ impl Report {
             ("seizures", measured.seizures.to_string()),
             ("missed_seizures", measured.missed_seizures.to_string()),
             ("rejoin_max", time(measured.rejoin_max_ms)),
+            ("observer_lag_max", time(measured.observer_lag_max_ms)),
             ("sending_p99", time(measured.sending_p99_ms)),
         ];
         let expectations = self.expectations();
