@@ -50,7 +50,7 @@ impl From<Ungrouped> for Block {
     fn from(events: Ungrouped) -> Self {
         let Ungrouped { at, previous, restored, .. } = events;
         let (bytes, copies) = (size_of::<Self>() + events.bytes(), events.copies());
-        let events = LazyLock::new(Box::new(|| events.group()) as _);
+        let events = LazyLock::new(Box::new(move || events.group()) as _);
         Self { at, previous, restored, bytes, copies, events }
     }
 }
@@ -62,7 +62,7 @@ fn a_window_groups_only_the_blocks_that_are_read() {
     let mut encode = |number: u64| {
         let effects =
             wire::Effects { previous: number - 1, events: events.clone(), ..Default::default() };
-        encoder.encode(BlockInfo { number, ..BlockInfo::default() }, Stamp(0), &effects)
+        encoder.encode(BlockInfo { number, ..BlockInfo::default() }, Stamp(0), &effects).clone()
     };
     (1..=3).for_each(|it| window.push(encode(it).into(), &wire::Protocol::default(), false));
     assert_eq!(*window.get(2).unwrap().events(), encode(2).group());

@@ -5,7 +5,6 @@
 //! Feed servers of one release read replicas of another, so neither the layout nor the hash may change.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use wire::stream::BlockEvents;
 use wire::{BlockInfo, Effects, Event, Key, Readers, Stamp, Topic, append};
 
@@ -55,18 +54,15 @@ pub fn slice_of(topic: &Topic) -> usize {
 
 /// Encodes blocks, and keeps its buffers between them.
 #[derive(Default)]
-pub struct Encoder {
-    list: Vec<u8>,
-    entries: Vec<Entry>,
-    topics: Vec<Topic>,
-}
+pub struct Encoder(Ungrouped);
 
 /// A block's events, encoded in their order, with all that is needed to group them by topic.
+#[derive(Clone, Default)]
 pub struct Ungrouped {
     pub(crate) at: BlockInfo,
     pub(crate) previous: u64,
     pub(crate) restored: Stamp,
-    list: Bytes,
+    list: Vec<u8>,
     entries: Vec<Entry>,
     topics: Vec<Topic>,
 }
@@ -84,18 +80,19 @@ struct Entry {
 
 impl Encoder {
     /// The block `at`, of a ledger that was last `restored` then.
-    pub fn encode(&mut self, at: BlockInfo, restored: Stamp, effects: &Effects) -> Ungrouped {
-        let count = u32::try_from(effects.events.len()).expect("a block has under 2^32 events");
-        append(&count, &mut self.list);
-        effects.events.iter().for_each(|event| self.add(event));
-        let (list, entries, topics) =
-            (Bytes::copy_from_slice(&self.list), self.entries.clone(), self.topics.clone());
-        self.list.clear();
-        self.entries.clear();
-        self.topics.clear();
-        Ungrouped { at, previous: effects.previous, restored, list, entries, topics }
+    pub fn encode(&mut self, at: BlockInfo, restored: Stamp, effects: &Effects) -> &Ungrouped {
+        let block = &mut self.0;
+        (block.at, block.previous, block.restored) = (at, effects.previous, restored);
+        block.list.clear();
+        block.entries.clear();
+        block.topics.clear();
+        append(&(effects.events.len() as u32), &mut block.list);
+        effects.events.iter().for_each(|event| block.add(event));
+        block
     }
+}
 
+impl Ungrouped {
     fn add(&mut self, event: &Event) {
         let start = length(&self.list);
         append(event, &mut self.list);
@@ -119,12 +116,10 @@ impl Encoder {
             }),
         }
     }
-}
 
-impl Ungrouped {
     /// The encoding of the block's list of events.
-    pub fn list(&self) -> Bytes {
-        self.list.clone()
+    pub fn list(&self) -> &[u8] {
+        &self.list
     }
 
     /// How many events grouping copies.
@@ -138,7 +133,7 @@ impl Ungrouped {
         events + size_of_val(&self.entries[..]) + size_of_val(&self.topics[..])
     }
 
-    pub fn group(self) -> BlockEvents {
+    pub fn group(&self) -> BlockEvents {
         let places = (0..).zip(&self.entries).map(|(index, it)| u64::from(it.hash) << 32 | index);
         let mut order = Vec::from_iter(places);
         order.sort_unstable();
@@ -160,7 +155,7 @@ impl Ungrouped {
         if !sorted.is_empty() {
             slice_ends.resize(SLICES, length(&bytes));
         }
-        let Self { at, previous, restored, .. } = self;
+        let Self { at, previous, restored, .. } = *self;
         BlockEvents { at, previous, restored, slice_ends, updates: bytes.into() }
     }
 

@@ -152,7 +152,7 @@ impl World {
 
     fn encoded(&self, index: usize) -> Ungrouped {
         let (at, effects) = &self.ledger[index];
-        Encoder::default().encode(*at, self.restored, effects)
+        Encoder::default().encode(*at, self.restored, effects).clone()
     }
 
     fn give_block(&mut self) {

@@ -4,12 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use host::Host;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 
-use super::segment;
+use super::segment::{self, Checksum};
 use crate::execute::Executed;
 use crate::fingerprint::{EffectsHasher, Sink};
 
@@ -17,8 +16,8 @@ use crate::fingerprint::{EffectsHasher, Sink};
 const REST: Duration = Duration::from_millis(25);
 
 pub enum Unhashed {
-    /// Its list of `events` has been encoded for the feeds.
-    Block { block: Arc<Executed>, events: Bytes },
+    /// Its list of `events` was encoded for the feeds, and summed while it was in the cache.
+    Block { block: Arc<Executed>, events: Checksum },
     /// The state has been replaced.
     Restored,
 }
@@ -33,7 +32,7 @@ pub async fn hash_effects(host: Host, mut blocks: UnboundedReceiver<Unhashed>, s
             for block in blocks {
                 match block {
                     Unhashed::Block { block, events } => {
-                        hasher.add(block.head.block, checksum(&block, &events, buffer));
+                        hasher.add(block.head.block, checksum(&block, events, buffer));
                     }
                     Unhashed::Restored => hasher.forget(),
                 }
@@ -44,13 +43,13 @@ pub async fn hash_effects(host: Host, mut blocks: UnboundedReceiver<Unhashed>, s
 }
 
 /// That of the record which [`encode`](super::encode) would make.
-fn checksum(block: &Executed, events: &[u8], buffer: &mut Vec<u8>) -> u32 {
+fn checksum(block: &Executed, events: Checksum, buffer: &mut Vec<u8>) -> u32 {
     let (at, (before, after)) = (block.head.block, block.effects.around_events());
     buffer.clear();
     buffer.shrink_to(super::BUFFER_BYTES_KEPT);
     wire::append(&before, buffer);
-    let middle = buffer.len();
+    let before = Checksum::of(&wire::encode(&(at.number, at.term))).and(&block.bytes).and(buffer);
+    buffer.clear();
     wire::append(&after, buffer);
-    let (start, (before, after)) = (wire::encode(&(at.number, at.term)), buffer.split_at(middle));
-    segment::checksum_of_parts(at.number, &[&start, &block.bytes, before, events, after])
+    segment::checksum_of_parts(at.number, &[before, events.and(buffer)])
 }

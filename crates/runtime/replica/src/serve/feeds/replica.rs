@@ -17,7 +17,7 @@ use crate::connection::Reply;
 use crate::execute::Executed;
 use crate::metrics::Stage;
 use crate::node::Node;
-use crate::records::Unhashed;
+use crate::records::{Checksum, Unhashed};
 use crate::serve::reads::Reads;
 
 pub enum News {
@@ -67,13 +67,12 @@ fn learn(node: &Node, feeds: &mut Feeds, encoder: &mut Encoder, news: News) -> U
                 feeds.hub.set_fallback(!feed_servers.is_empty() && !observers.is_empty());
             }
             let encoded = encoder.encode(head.block, restored, effects);
-            let events = encoded.list();
             match feeds.hub.is_read() {
                 true => feeds.publish(encoded.group()),
-                false => feeds.publish(encoded),
+                false => feeds.publish(encoded.clone()),
             }
             node.metrics.time(Stage::Feed, head.executed_at, node.now());
-            Unhashed::Block { block, events }
+            Unhashed::Block { events: Checksum::of(encoded.list()), block }
         }
         News::Restored(block) => {
             let cause = format_args!("this replica has loaded the state after block {block}");
