@@ -75,8 +75,9 @@ impl LedgerClock {
     /// What it reads at a `time` that has just passed, unless there is no reading or a stale one.
     pub fn fresh_at(&self, time: Called) -> Option<Stamp> {
         let reading = (*self.reading.lock())?;
-        let age = Called(reading.taken_at).until(time);
-        (!reading.is_stale(age)).then(|| reading.stamp.after(age))
+        // Another thread may have taken the reading since.
+        let stamp = reading.stamp.0.saturating_add(time.0).saturating_sub(reading.taken_at);
+        (!reading.is_stale(Called(reading.taken_at).until(time))).then_some(Stamp(stamp))
     }
 
     fn age(&self, reading: Reading) -> Span {
