@@ -155,6 +155,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Feed servers, and feeds that cannot collapse](feed-servers.md)
 - [What a crowd costs gateways, feed servers and replicas](cost-of-a-crowd.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
+- [Encoding events once, and a cheaper client](encoding-events-once.md)
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)
 - [What slow readers cost a gateway](slow-readers.md)
