@@ -9,8 +9,11 @@ use smallvec::SmallVec;
 use wire::Key;
 
 use crate::pruned::{path_of, prefix_of};
-use crate::tree::Change;
+use crate::tree::{Change, prefetch};
 use crate::{Record, Tree, numbers};
+
+/// How many rows ahead an update fetches from memory.
+const ROWS_AHEAD: usize = 8;
 
 /// Where one tree's records come from.
 pub struct Source {
@@ -34,10 +37,15 @@ pub struct Draft {
     rows: Vec<(usize, u32, usize)>,
     /// Each record's owner and id, and where its numbers begin.
     records: Vec<(Owner, u64, usize)>,
-    numbers: Vec<u8>,
+    pub(crate) numbers: Vec<u8>,
 }
 
 impl Draft {
+    /// For rows of so many `bytes`, which their records' numbers seldom exceed.
+    pub fn for_bytes(bytes: usize) -> Self {
+        Self { numbers: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     /// Adds a row of one of the rules' tables, if that is among the `sources`.
     pub fn add(
         &mut self,
@@ -101,35 +109,66 @@ impl Given {
     }
 }
 
+type RowGave = SmallVec<[Given; 1]>;
+
+/// What each row of one table gave. It grows by pages, since a list that doubled would waste as much as it holds.
+#[derive(Default)]
+struct GivenByRow(Vec<Vec<RowGave>>);
+
+impl GivenByRow {
+    const PAGE_ROWS: usize = 256;
+
+    fn get(&self, row: usize) -> Option<&RowGave> {
+        self.0.get(row / Self::PAGE_ROWS)?.get(row % Self::PAGE_ROWS)
+    }
+
+    fn get_or_default(&mut self, row: usize) -> &mut RowGave {
+        while self.0.len() <= row / Self::PAGE_ROWS {
+            self.0.push(vec![RowGave::new(); Self::PAGE_ROWS]);
+        }
+        &mut self.0[row / Self::PAGE_ROWS][row % Self::PAGE_ROWS]
+    }
+}
+
 /// All of a ledger's trees.
 #[derive(Default)]
 pub struct Forest {
     trees: Vec<Tree>,
-    /// By tree and row.
-    given: Vec<Vec<SmallVec<[Given; 1]>>>,
+    /// By tree.
+    given: Vec<GivenByRow>,
     /// No row is in two of them.
     drafts: Vec<Draft>,
 }
 
 impl Forest {
     /// Takes rows that the next [`update`](Self::update) applies.
-    pub fn add(&mut self, draft: Draft) {
+    pub fn add(&mut self, mut draft: Draft) {
+        draft.numbers.shrink_to_fit();
         self.drafts.extend(Some(draft).filter(|it| !it.rows.is_empty()));
     }
 
     /// Applies the rows of one cut to this many trees, and returns them.
     pub fn update(&mut self, trees: usize) -> Vec<Tree> {
         self.trees.resize_with(trees, Tree::default);
-        self.given.resize_with(trees, Vec::new);
+        self.given.resize_with(trees, GivenByRow::default);
         let drafts = std::mem::take(&mut self.drafts);
         for tree in 0..trees {
-            let mut changes = vec![];
-            for (row, records) in drafts.iter().flat_map(|it| it.rows_of(tree)) {
+            let rows = || drafts.iter().flat_map(|it| it.rows_of(tree));
+            let mut ahead = rows().map(|(row, _)| row as usize).skip(ROWS_AHEAD);
+            let mut changes = Vec::with_capacity(drafts.iter().map(|it| it.records.len()).sum());
+            for (row, records) in rows() {
+                ahead.next().inspect(|row| self.warm(tree, *row));
                 self.replace_row(tree, row as usize, records, &mut changes);
             }
             self.trees[tree].apply(changes);
         }
         self.trees.clone()
+    }
+
+    /// Starts fetching what a row gave, and the first tree's row of that number, which is often its owner's.
+    fn warm(&self, tree: usize, row: usize) {
+        let given = [0, tree].into_iter().filter_map(|it| self.given[it].get(row));
+        given.map(std::slice::from_ref).for_each(prefetch);
     }
 
     fn replace_row<'a>(
@@ -139,10 +178,7 @@ impl Forest {
         records: impl Iterator<Item = (Owner, u64, &'a [u8])>,
         changes: &mut Vec<Change<'a>>,
     ) {
-        if row >= self.given[tree].len() {
-            self.given[tree].resize(row + 1, SmallVec::new());
-        }
-        let (old, mut new) = (std::mem::take(&mut self.given[tree][row]), SmallVec::new());
+        let (old, mut new) = (std::mem::take(self.given[tree].get_or_default(row)), RowGave::new());
         for (owner, id, numbers) in records {
             let same_owner = match owner {
                 Owner::OfRow(row) => self.given[0].get(row as usize).and_then(|it| it.first()),
@@ -157,7 +193,7 @@ impl Forest {
             new.push(given);
             changes.push(given.change(numbers));
         }
-        changes.extend(old.into_iter().filter(|it| !new.contains(it)).map(|it| it.change(&[])));
-        self.given[tree][row] = new;
+        old.iter().filter(|it| !new.contains(*it)).for_each(|it| changes.push(it.change(&[])));
+        *self.given[tree].get_or_default(row) = new;
     }
 }
