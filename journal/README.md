@@ -135,6 +135,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Making the venue wait less for memory](venue-memory-layout.md)
 - [Where a venue replica's memory goes](memory.md)
 - [The allocator, and huge pages](allocator.md)
+- [A profile-guided build](profile-guided-build.md)
+- [A stall of every ledger](stall-of-every-ledger.md)
 - [Running a block in phases](phases.md)
 - [Shards and threads](threads.md)
 - [Executing a block while it replicates](executing-early.md)
