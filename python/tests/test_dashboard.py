@@ -722,7 +722,7 @@ def test_a_short_reserve_and_silent_signers_are_not_called_backed(cluster, page)
     expect(backing).to_contain_text(re.compile("(unproven|deficit) as of.*have gone silent"))
     tell("1000", 299)
     expect(backing).to_contain_text(re.compile("backing(backed|deficit) as of"))
-    expect(backing).not_to_contain_text(re.compile("gone silent|SALT short"))
+    expect(backing).not_to_contain_text(re.compile("gone silent|SALT short|saltmarsh does not say"))
     page.unroute_all(behavior="ignoreErrors")
 
 

@@ -20,10 +20,12 @@ const HEADS_MAX: usize = 4 * STEPS_MAX as usize;
 /// The same for the ranges of [`Follower::search`].
 const SEARCHES_MAX: usize = 32;
 
+type Narrow = dyn Fn(&mut Vec<Log>) + Send + Sync;
+
 pub struct Follower {
     node: Node,
     progress: Progress,
-    is_wanted: Arc<dyn Fn(&Log) -> bool + Send + Sync>,
+    narrow: Arc<Narrow>,
     /// Hashes of final blocks.
     hashes: BTreeMap<u64, B256>,
     heads: HashMap<B256, Head>,
@@ -67,12 +69,12 @@ impl Follower {
     pub fn new(node: Node, start: u64, filters: Vec<Filter>) -> Self {
         let (finalized, logs, gaps, hashes, heads, recent, tail) = Default::default();
         let progress = Progress { start, filters, finalized, logs, gaps };
-        Self { node, progress, is_wanted: Arc::new(|_| true), hashes, heads, recent, tail }
+        Self { node, progress, narrow: Arc::new(|_| ()), hashes, heads, recent, tail }
     }
 
-    /// Narrows its filters by what a node cannot search for.
-    pub fn keeping(self, is_wanted: impl Fn(&Log) -> bool + Send + Sync + 'static) -> Self {
-        Self { is_wanted: Arc::new(is_wanted), ..self }
+    /// Keeps only what `narrow` leaves of each block's logs.
+    pub fn keeping(self, narrow: impl Fn(&mut Vec<Log>) + Send + Sync + 'static) -> Self {
+        Self { narrow: Arc::new(narrow), ..self }
     }
 
     pub fn progress(&self) -> &Progress {
@@ -170,9 +172,13 @@ impl Follower {
             let Some((last, gap)) = next else { break };
             let first = gap.first.max(last.saturating_sub(self.node.span() - 1));
             let found = filters.iter().map(|it| self.node.search(it, first, last));
-            let found = found.collect::<Result<Vec<_>>>()?.into_iter().flatten();
-            for (block, log) in found.filter(|it| (self.is_wanted)(&it.1)) {
-                logs.entry(block).or_default().push(log);
+            let mut blocks = BTreeMap::<_, Vec<_>>::new();
+            for (block, log) in found.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+                blocks.entry(block).or_default().push(log);
+            }
+            for (block, mut found) in blocks {
+                (self.narrow)(&mut found);
+                found.into_iter().for_each(|log| logs.entry(block).or_default().push(log));
             }
             gap.searched = first;
         }
@@ -220,7 +226,7 @@ impl Follower {
         }
         let head = self.header(hash)?;
         let mut logs = self.node.logs(&head, &self.progress.filters)?;
-        logs.retain(&*self.is_wanted);
+        (self.narrow)(&mut logs);
         Ok((head, logs))
     }
 
@@ -260,8 +266,8 @@ impl Follower {
     /// Forgets all but the last final block.
     fn start_again(&mut self, replaced: u64) -> Error {
         let Progress { start, filters, finalized, .. } = self.progress.clone();
-        let is_wanted = self.is_wanted.clone();
-        *self = Self { is_wanted, ..Self::new(self.node.clone(), start, filters) };
+        let narrow = self.narrow.clone();
+        *self = Self { narrow, ..Self::new(self.node.clone(), start, filters) };
         finalized.into_iter().for_each(|(last, hash)| self.extend(last, hash));
         Error::Replaced(replaced)
     }

@@ -114,7 +114,7 @@ impl Signer {
                     .insert(place, GateReserve { asset, held, payable: Some(Amount::ZERO) });
             }
         }
-        if self.follower.has_searched_all() && !is_lost {
+        if !is_lost {
             let call = due(vault, node, gate, (&stocks, &reserve), head)?;
             report.items.extend(call.map(|it| GateItem::Call { call: it.to_string() }));
         }

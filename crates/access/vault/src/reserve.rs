@@ -87,7 +87,7 @@ impl Vault {
         let own = Filter { addresses: vec![self.reserve], topics: vec![] };
         let (calls, reserve) = (tampering::transactions_of(self.floats()), self.reserve);
         Follower::new(node.clone(), self.start, vec![own, approvals, calls])
-            .keeping(move |log| !tampering::is_routine(reserve, log))
+            .keeping(move |logs| tampering::narrow(reserve, logs))
     }
 }
 

@@ -106,6 +106,11 @@ impl Signer {
             round.problems.push(Error::Unsound(tampering::describe(float, block)));
         }
         let is_true = round.note(self.check(gate));
+        if !self.follower.has_searched_all() {
+            let cause = "the floats' past has yet to be searched for tampering";
+            round.problems.push(Error::NotReady(cause.into()));
+            return round;
+        }
         if let Some(is_true) = is_true {
             let endorsed = self.endorse(gate, (&read, &reserve), is_true, &mut round);
             round.note(endorsed);

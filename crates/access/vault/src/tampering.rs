@@ -4,6 +4,8 @@
 //! transaction before it runs it, so the first such step cannot be hidden. From that block on the float is
 //! *tampered with*, for good: its tokens count as lost, and it gets no refill and no payment to make.
 
+use std::collections::BTreeSet;
+
 use alloy_sol_types::{SolCall, SolEvent, SolInterface};
 use chain::abi::SAFE_GUARD_SLOT;
 use chain::abi::Safe::{
@@ -11,7 +13,7 @@ use chain::abi::Safe::{
 };
 use chain::abi::SafeOwners::SafeOwnersCalls;
 use chain::abi::Token::transferCall;
-use chain::{Address, B256, Code, Executed, Filter, Head, Log, Node, U256};
+use chain::{Address, B256, Bytes, Code, Executed, Filter, Head, Log, Node, U256};
 
 use crate::{Result, Vault};
 
@@ -34,17 +36,28 @@ pub(crate) fn is_transaction(log: &Log) -> bool {
 /// Past blocks are read by this, so it depends on nothing in the file that can change.
 pub(crate) fn is_routine(reserve: Address, log: &Log) -> bool {
     SafeMultiSigTransaction::decode_log_data(log).is_ok_and(|it| {
-        let is_usual_call = if it.to == log.address {
+        let is_usual_call = if it.data.is_empty() {
+            true
+        } else if it.to == log.address {
             it.data.starts_with(&swapOwnerCall::SELECTOR)
                 || SafeOwnersCalls::abi_decode(&it.data).is_ok()
         } else {
             [Address::ZERO, reserve].contains(&it.to)
-                || it.data.is_empty()
                 || it.data.starts_with(&transferCall::SELECTOR)
         };
         // A Safe can refund gas in any token, and that transfer would pass for the payment.
         is_usual_call && it.operation == 0 && it.gasPrice.is_zero()
     })
+}
+
+/// Of the floats' transactions in a block, leaves one with no data for each float that was tampered with.
+/// Thieves choose how many there are and how long, and they are kept for good.
+pub(crate) fn narrow(reserve: Address, logs: &mut Vec<Log>) {
+    let mut tampered = BTreeSet::new();
+    logs.retain(|it| {
+        !is_transaction(it) || !is_routine(reserve, it) && tampered.insert(it.address)
+    });
+    logs.iter_mut().filter(|it| is_transaction(it)).for_each(|it| it.data.data = Bytes::new());
 }
 
 pub(crate) fn describe(float: Address, block: u64) -> String {

@@ -37,6 +37,9 @@ impl Run {
 
     pub fn call_safe(&mut self, from: Address, at: Address, data: &[u8]) -> Option<Vec<u8>> {
         let safe = self.state.safes.get_mut(&at)?;
+        if data.is_empty() {
+            return Some(vec![]);
+        }
         Some(match SafeCalls::abi_decode(data).ok()? {
             SafeCalls::setup(_) => return None,
             SafeCalls::nonce(_) => safe.nonce.abi_encode(),

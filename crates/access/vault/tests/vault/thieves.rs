@@ -21,6 +21,7 @@ on_both_chains! {
     each_kind_of_tampering_stops_refills_and_payments,
     a_new_float_pays_what_a_tampered_one_was_not_given,
     a_float_that_was_deployed_with_a_way_in_gets_no_refill,
+    an_empty_call_to_itself_leaves_a_float_sound,
 }
 
 /// Has the float run a stranger's code as its own. That leaves no trace but its log.
@@ -152,6 +153,68 @@ fn a_float_that_was_deployed_with_a_way_in_gets_no_refill(chain: Chain) {
         world.settle();
     }
     assert_eq!(world.holds(address), Amount::ZERO);
+}
+
+fn an_empty_call_to_itself_leaves_a_float_sound(chain: Chain) {
+    let mut world = World::funded(chain);
+    world.steal(4, Call { to: world.vault.float, data: Bytes::new() }).unwrap();
+    world.settle();
+    world.assert_exact();
+}
+
+struct WithoutSearches(Node);
+
+impl Transport for WithoutSearches {
+    fn exchange(&self, request: &Value) -> chain::Result<Value> {
+        match request["method"].as_str().unwrap() {
+            "eth_getLogs" => Err(chain::Error::Unreachable("it is throttled".into())),
+            method => {
+                Ok(json!({ "result": self.0.ask::<Value>(method, request["params"].clone())? }))
+            }
+        }
+    }
+}
+
+#[test]
+fn signers_that_start_again_count_no_float_until_they_have_searched_its_past() {
+    let mut world = World::funded(Chain::simulated());
+    tamper(&world);
+    for _ in 0..30 {
+        world.chain.mine(100);
+        world.settle();
+    }
+    let (short, cursor) = (world.gate().books[0].short(), world.gate().progress.cursor);
+    assert_eq!(short, usd(100));
+
+    world.nodes.fill(Node::new(Arc::new(WithoutSearches(world.chain.node.clone()))));
+    world.start_all();
+    world.chain.mine(Simulated::FINALITY + STRIDE);
+    for _ in 0..100 {
+        (0..5).for_each(|seat| _ = world.sign(seat));
+        assert_eq!(world.gate().books[0].short(), short);
+    }
+    assert!(world.gate().progress.cursor > cursor);
+}
+
+#[test]
+fn what_thieves_log_in_a_float_does_not_fill_a_signers_saved_logs() {
+    let mut world = World::funded(Chain::simulated());
+    let saved_bytes = |world: &World| {
+        serde_json::to_vec(world.signers[0].as_ref().unwrap().follower.progress()).unwrap().len()
+    };
+    let before = saved_bytes(&world);
+    for _ in 0..3 {
+        let call = Call { to: address("thief"), data: vec![1; 20_000].into() };
+        world.steal_with(4, call, |it| it.operation = 1).unwrap();
+    }
+    // It first reads them in their blocks, and after a restart finds them in the node's index.
+    for blocks in [0, 3_000] {
+        world.chain.mine(blocks);
+        world.start_all();
+        world.settle();
+        assert_eq!(world.gate().books[0].short(), usd(100));
+        assert!(saved_bytes(&world) < before + 1_500);
+    }
 }
 
 /// A node on which one of the float's functions returns something else, as thieves can arrange.

@@ -33,7 +33,7 @@ pub const WEALTH: u64 = 1_000_000;
 pub const PEOPLE: [&str; 2] = ["ann", "bob"];
 pub const CARRIER: usize = 5;
 pub const GUARDIAN: usize = 6;
-const STRIDE: u64 = 4;
+pub const STRIDE: u64 = 4;
 
 pub fn usd(whole: u64) -> Amount {
     Amount::whole(whole)
