@@ -88,7 +88,7 @@ impl AccountRef<'_> {
         }
         let expiries = self.expiring_now(holding);
         let is_spared = self.claims.of(self.id, holding.asset, expiries.clone()).next().is_some()
-            && self.last_standing().worst_gap() <= Usd::ZERO
+            && self.last_standing().worst_gap() + self.credit_in_the_dark() <= Usd::ZERO
             && self.shared.version.has(Change::SpareLiensPayLast);
         if is_spared { expiries } else { none }
     }

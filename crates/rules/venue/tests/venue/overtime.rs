@@ -319,6 +319,20 @@ fn a_lien_that_expired_in_an_outage_goes_home_whole_if_another_can_pay() {
 }
 
 #[test]
+fn a_claim_on_a_dark_link_spares_no_lien_at_a_settlement() {
+    let mut desk = usual().with_overtime().with_long(USD, "20000", "800", minutes(50));
+    let lapsed = desk.account('A').claims[0].lien;
+    desk.lock('A', FERRO, "20000");
+    desk.lock('A', USD, "1000");
+    desk.set_link(FERRO, false);
+    desk.pass(minutes(51));
+    desk.mark("99");
+    desk.pass(minutes(70));
+    let liens = Vec::from_iter(seized(&desk).into_iter().map(|it| it.0));
+    assert_eq!(liens, [lapsed; 2], "each hour's debt");
+}
+
+#[test]
 fn a_lien_that_stayed_for_a_dark_link_pays_in_its_overtime_if_its_account_needs_it() {
     let mut desk = usual().with_overtime().with_long(USD, "20000", "800", minutes(50));
     let sound = desk.account('A').claims[0].lien;
