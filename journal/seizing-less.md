@@ -70,4 +70,4 @@ It did over $100 better in 95 of them, since positions close sooner, and over $1
 ## Version 7
 
 A debt whose payment could cure the breach is seized again, as in the third row above. Version 6 closed positions that their owners' collateral would have kept open, to save work.
-By that table it costs half as many seizures again in the worst crash, and about 7% more time for each order late in it. That was not measured again.
+By that table it costs half as many seizures again in the worst crash, and about 7% more time for each order late in it. It was [measured later](executing-real-blocks.md#the-extra-seizures-are-the-price-of-a-fix).
