@@ -137,6 +137,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Shards and threads](threads.md)
 - [Executing a block while it replicates](executing-early.md)
 - [What execution spends late in a crash](the-late-crash.md)
+- [Executing a real cluster's blocks](executing-real-blocks.md)
 - [Shortening the path of an order](shorter-paths.md)
 - [Pacing liquidation](pacing-liquidation.md)
 - [Shortening a breach](shorter-breaches.md)
