@@ -57,6 +57,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Trying to break the vault](breaking-the-vault.md)
 - [Following the chain](following-the-chain.md)
 - [What is in force, and what is wanted](in-force-and-wanted.md)
+- [When a float's word counts](a-floats-word.md)
 - [Trying to break observers, feed servers and sessions](breaking-observers-feeds-and-sessions.md)
 - [Trying to break multiplexed feeds, final refusals and differences](breaking-feeds-refusals-and-differences.md)
 - [Many markets in one proposal](markets-in-batches.md)
@@ -129,6 +130,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Dividing the venue's state](dividing-the-venue.md)
 - [Flat state on the crash's path](flat-state.md)
 - [What a small block costs](small-blocks.md)
+- [Sending two followers the log in batches](batching-for-followers.md)
 - [What the leader spends on a command](the-leaders-thread.md)
 - [Making the venue wait less for memory](venue-memory-layout.md)
 - [Where a venue replica's memory goes](memory.md)
@@ -156,6 +158,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Feed servers, and feeds that cannot collapse](feed-servers.md)
 - [What a crowd costs gateways, feed servers and replicas](cost-of-a-crowd.md)
 - [Moving feeds off a follower that lags](moving-feeds.md)
+- [Encoding events once, and a cheaper client](encoding-events-once.md)
 - [How a gateway shares feeds](gateway-feeds.md)
 - [Where a gateway's time went](gateway-speed.md)
 - [What slow readers cost a gateway](slow-readers.md)
