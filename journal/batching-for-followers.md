@@ -42,7 +42,34 @@ A batch is made by not polling `openraft`'s stream of requests, so it is one ord
 
 ## Measured
 
-MEASURED
+Full-size `cascade` on a quiet host, one run each and twenty minutes apart, without LTO. This build had the fixed wait of 3 ms, and feed servers still chose a follower at random.
+
+| | Before | With batches |
+| --- | --- | --- |
+| The fifteen collateral replicas, cores | 4.43 | 3.92 |
+| Their three leaders | 1.25 | 1.25 |
+| The venue's followers | 1.57, 1.56, 1.57, 1.62 | 1.64, 1.67, 1.69 and **1.41,** which got batches |
+| The whole product | 17.0 | 16.8 |
+| Written, MB/s | 264 | 255 |
+| A lock's home commit, and from its proof's block to the feed, mean, ms | 1.9 and 3.8 | 1.9 and 3.8 |
+| Lock to margin, median and p99, ms | 7.9 and 27.5 | 7.5 and 34.0 |
+| An order, p99, ms | 34 | 43 |
+
+The venue's other replicas took 4 to 8% more, so the host was probably slower in the second run, and the gain nearer 0.8 cores than the 0.2 in the total. One pair cannot say whether the p99 is noise.
+
+With the wait that follows the median, a 25 s crash at a tenth of the size ran alternately on six busy cores. The host grew quieter throughout, which favours the second of each pair.
+
+| | Before | With batches | Before | With batches |
+| --- | --- | --- | --- | --- |
+| Cores | 4.67 | 4.46 | 4.60 | 4.19 |
+| Lock to margin, median and p99, ms | 17.5 and 88 | 15.4 and 49 | 14.5 and 47 | 13.2 and 33 |
+
+Followers of one ledger in one run need no such caution. At 3,000 orders a second a venue follower took 900 µs and 5.8 wake-ups for a block, and one that got batches 560 µs and 2.8.
+
+Two smaller changes followed, and their one full-size run was spoiled by other load:
+
+- **Feed servers read the seat after the leader's first.** Two of them had kept three followers from getting batches, and now two can get them. The table above puts that at 0.25 cores.
+- **An observer is shipped the log every 30 ms, and not 10,** since it executes no more often. The eight observers' main threads took 0.16 cores in that run, against 0.29, though with fewer blocks. An observer is up to 20 ms further behind.
 
 ## What failed, and wrong guesses
 

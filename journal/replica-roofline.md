@@ -80,7 +80,7 @@ for 1.5 s, and then full for three more, while the largest collateral ledger was
 - **`O_DIRECT` and `RWF_DSYNC`.** Alone, interleaved, a 1,500-byte write took 146 µs of processor with `fdatasync`, 141 with `RWF_DSYNC`, 137 direct and 131 with both. That does not pay for aligned writes.
 - **Sending each block to two followers only,** in alternate pairs or with two on standby. It is the one way to halve a block's messages, and should save 25 to 37%. But a commit and a
   certificate then wait for both followers, where they now take the quickest two of four, and half of all feeds run a block late. Making the gap between blocks half as long again saves
-  as much, adds less to a lock, and also makes fewer proofs. So the gap is the lever, and the governor sets it from the time of a commit. This is arithmetic, and was not measured.
+  as much, adds less to a lock, and also makes fewer proofs. So the gap is the lever, and the governor sets it from the time of a commit. This is arithmetic, and was not measured. It was [built later](batching-for-followers.md).
 - **A quarter of a core when idle.** Four ledgers make a block every `pace`, and 40 blocks a second cost about that by themselves. It needs a longer `pace`.
 
 ## The `production` profile
