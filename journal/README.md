@@ -104,6 +104,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Which Ed25519 library](signature-library.md)
 - [Checking a signature once, and not five times](checking-signatures-once.md)
 - [Checking a trade twice, and not five times](attested-trades.md)
+- [Cheaper checks of the same signatures](cheaper-checks.md)
 
 ## Overload
 
