@@ -34,8 +34,9 @@ The floor is one pass over the changed rows and one over the certified leaves an
 - **Copying positions** took drafting from 27 ms to 7, by the profiles. A short integer and a record's number happen to be the same bytes.
 - **BLAKE3 is no faster for one short input.** It gains because its library hashes inputs of one length in the lanes of a vector, so inputs are padded to whole blocks and grouped. That function is outside the library's stable API.
   So the version is pinned, and a test compares it with `blake3::hash`. If it went away, the format would stand. Only AVX-512 was timed.
-- **The venue no longer makes an [early pass](hashing-ahead.md).** It added 38% to recording and 20% to the executing thread's copying, which is 34 ms. A whole cut now takes about what the pass used to leave.
+- **The venue no longer makes an [early pass](hashing-ahead.md).** It added 38% to recording and 20% to the executing thread's copying, which is 34 ms. A whole cut now takes about what the pass used to leave, which was three quarters of the old cut.
   The collateral ledgers keep theirs: it adds 23% to a small cost, and keeps fifteen threads from waking with a second's work at once.
+- **The recorder's lists by row grow by pages,** and no longer double. Over a replay from the founding, it held 275 MB where it had held 318. Its time was the same, at 80 ms against 78.
 - **A load** of the venue took 0.72 to 0.77 s on two cores, against 0.88 to over 1.
 
 **The price:** the first cut of version 7 holds every row, so that all are hashed again. At full size that is 170 MB, 0.35 s of copying between blocks, and under 2 s without a new certified state. The buckets take 9 MB more.
@@ -46,7 +47,7 @@ The floor is one pass over the changed rows and one over the certified leaves an
 | The collateral ledgers' | 0.63 | 0.27 | 0.33 |
 | Observers | 0.17 | 0.09 | 0.11 |
 
-Each is one run. The first had 1.4 cores stolen and shed 15%, but a quiet run of the same program also had 1.9 cores. The second had a lock's p99 of 23 ms and an order's of 26, against 27.5 and 34 in that quiet run.
+Each is one run. The first had 1.4 cores stolen and shed 15%, but a quiet run of the same program also had 1.9 cores. The second, with a heap profiler on, had a lock's p99 of 23 ms and an order's of 26, against 27.5 and 34 in that quiet run.
 They were not alternated, so that is no proof. The third had the allocator's settings below.
 
 ## What lost
@@ -63,10 +64,10 @@ They were not alternated, so that is no proof. The third had the allocator's set
 
 ## What binds
 
-**Processor time.** The venue's remaining 105 ms are flat, and mostly wait for memory: the certified trees' SHA-256 is 25, their updates 15, differences 20, and rows' hashes with their trees 18.
+**Processor time.** The venue's remaining 105 ms are flat: the certified trees' SHA-256 is 25, their updates 15, differences 20, and rows' hashes with their trees 18.
 The executing thread still copies for 25 to 35 ms a second, half of it positions and cache misses. Another thread could do that only with a lock on every write.
 
-**Memory.** A sampled heap of the venue's leader, late in the crash, with 1,700 MB resident:
+**Memory.** A sampled heap of the venue's leader, late in the crash and before the pages, with 1,700 MB resident:
 
 | MB | |
 | --- | --- |
@@ -74,7 +75,7 @@ The executing thread still copies for 25 to 35 ms a second, half of it positions
 | 205 | Results for resends, with their index |
 | 320 | The recorder: certified trees 74, which record each row gave 63, last copies 103, row hashes and buckets 79 |
 | 220 | Feeds 75, lanes 52, the log 40, signatures 33, and the rest |
-| 410 | Freed, or lost to rounding. About half of it held the feeds' events while traders were loaded, and nothing later reuses it |
+| 410 | Freed, or lost to rounding. Feeds held over 200 while traders were loaded. Resident memory then grew as fast as the heap, so little of that was reused |
 
 So the state and its results alone are 750 MB, and 800 needs smaller accounts and results, not only smaller cuts.
 
