@@ -38,7 +38,9 @@ pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)
     if items.len() <= 1 {
         return items.iter().all(|(key, message, signature)| key.verifies(message, signature));
     }
-    items.sort_unstable_by_key(|(key, ..)| *key);
+    items.sort_unstable_by_key(|(key, _, signature)| (*key, *signature));
+    // Neighbouring blocks repeat certificates and attestations.
+    items.dedup();
     weighted_sum(&items).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
 }
 
@@ -175,6 +177,15 @@ mod tests {
         for other in [0, 1] {
             let pair = [shifted(honest(0), Scalar::ONE), shifted(honest(other), -Scalar::ONE)];
             assert!(!all_verify(pair));
+        }
+    }
+
+    #[test]
+    fn a_good_signature_does_not_stand_for_its_copy_on_another_message_or_key() {
+        let good @ (key, message, signature) = honest(0);
+        assert!(all_verify([good, good]));
+        for copy in [(key, &b"other"[..], signature), (honest(1).0, message, signature)] {
+            assert!(!all_verify([good, copy]) && !all_verify([copy, good]));
         }
     }
 
