@@ -74,7 +74,7 @@ impl Summaries {
             write_expired(&*folder, last)?;
         }
         // It needs the first summary that goes.
-        let end = self.end_at(folder.clone(), last)?;
+        let end = end_at(folder.clone(), last, reached)?;
         if let Some(set) = set.filter(|_| last_in(&*folder).is_ok_and(|it| it > Some(last))) {
             aside::keep(&*folder, last, set)?;
         }
@@ -104,30 +104,18 @@ impl Summaries {
         let folder = self.disk.folder(&self.path)?;
         let draft = Draft::write(&*folder, shelf::FETCHED, blocks, stored)?;
         self.shelf = None;
-        Shelf::open(folder, 0, records.oldest())?.insert(draft, gap)?;
-        self.add(records, records.oldest())
-    }
-
-    /// Where to open them, so that there are none past block `last`.
-    fn end_at(&self, folder: Arc<dyn Folder>, last: u64) -> io::Result<End> {
-        let newest = match last_in(&*folder) {
-            // That file stays, in case the error passes, and a new one follows it.
-            Err(error) if error.get_ref().is_some_and(|it| it.is::<host::Unreadable>()) => last,
-            newest => newest?.unwrap_or(0),
-        };
-        if newest <= last {
-            return Ok(End::At(newest));
+        let last = records.oldest();
+        Shelf::open(folder.clone(), 0, last)?.insert(draft, gap)?;
+        // Their source left out empty blocks, so they may end past the oldest record. Cutting them back must not
+        // reopen the gap. Nothing tells the time of its last block, so that of the next stands in.
+        if blocks.last > last
+            && let Some(Record { block: Block { stamp, height, .. }, .. }) =
+                first_after(records, last)
+        {
+            let reached = BlockInfo { number: last, stamp, height, ..self.reached };
+            end_at(folder.clone(), last, reached)?.open(folder)?;
         }
-        let next = first_after(&Contents::of(folder)?, last.saturating_sub(1));
-        let Some(next) = next.filter(|it| {
-            it.number > last && last == self.reached.number && it.effects.previous < last
-        }) else {
-            return Ok(End::At(last));
-        };
-        let (BlockInfo { stamp, height, .. }, previous) = (self.reached, next.effects.previous);
-        let block = Block { version: next.block.version, stamp, height, ..Block::default() };
-        let effects = Effects { previous, ..Effects::default() };
-        Ok(End::With(Record { number: last, term: Record::SUMMARY_TERM, block, effects }.into()))
+        self.add(records, records.oldest())
     }
 
     /// Durably summarises the oldest of `records`, up to block `through`.
@@ -135,7 +123,7 @@ impl Summaries {
         let (folder, after) = (self.disk.folder(&self.path)?, records.oldest());
         let mut shelf = match self.shelf.take().filter(|shelf| shelf.last() <= after) {
             Some(shelf) => shelf,
-            None => self.end_at(folder.clone(), after)?.open(folder.clone())?,
+            None => end_at(folder.clone(), after, self.reached)?.open(folder.clone())?,
         };
         let bytes_max = self.bytes_max.unwrap_or(folder.disk_bytes()? / DISK_ONE_IN);
         shelf.set_bytes_max(bytes_max);
@@ -158,6 +146,28 @@ impl Summaries {
         read?;
         Ok(Held { contents: self.shelf.insert(shelf).contents().into(), bytes_max, expired })
     }
+}
+
+/// Where to open the summaries, so that there are none past block `last`. `reached` is a block whose time is known.
+fn end_at(folder: Arc<dyn Folder>, last: u64, reached: BlockInfo) -> io::Result<End> {
+    let newest = match last_in(&*folder) {
+        // That file stays, in case the error passes, and a new one follows it.
+        Err(error) if error.get_ref().is_some_and(|it| it.is::<host::Unreadable>()) => last,
+        newest => newest?.unwrap_or(0),
+    };
+    if newest <= last {
+        return Ok(End::At(newest));
+    }
+    let next = first_after(&Contents::of(folder)?, last.saturating_sub(1));
+    let Some(next) =
+        next.filter(|it| it.number > last && last == reached.number && it.effects.previous < last)
+    else {
+        return Ok(End::At(last));
+    };
+    let (BlockInfo { stamp, height, .. }, previous) = (reached, next.effects.previous);
+    let block = Block { version: next.block.version, stamp, height, ..Block::default() };
+    let effects = Effects { previous, ..Effects::default() };
+    Ok(End::With(Record { number: last, term: Record::SUMMARY_TERM, block, effects }.into()))
 }
 
 /// A damaged file is as good as none.
@@ -243,6 +253,28 @@ mod tests {
     use wire::{Action, Key, LedgerId, Operation, SecretKey};
 
     use super::*;
+
+    #[test]
+    fn fetched_summaries_that_end_past_the_oldest_record_close_the_gap_before_it() {
+        let disk = host::simulated::World::stepped(1).machine("observer").start().disk;
+        let stored = |previous, number, term| {
+            let block = Block { stamp: Stamp(number), ..Block::default() };
+            let (effects, mut stored) = (Effects { previous, ..Effects::default() }, vec![]);
+            segment::put(&mut stored, number, &encode(&Record { number, term, block, effects }));
+            stored
+        };
+        let mut records =
+            Shelf::open(disk.folder("records".as_ref()).unwrap(), u64::MAX, 10).unwrap();
+        records.append(10, 11, &stored(10, 11, 1)).unwrap();
+
+        let mut summaries = Summaries::new(disk, "summaries".into(), Some(1 << 20));
+        let fetched = (Blocks { after: 0, last: 15 }, &stored(0, 15, Record::SUMMARY_TERM)[..]);
+        let held = summaries.insert(fetched, Blocks { after: 0, last: 10 }, &records.contents());
+        let contents = held.unwrap().contents;
+        assert_eq!(Vec::from_iter(contents.held().iter().map(|it| (it.after, it.last))), [(0, 10)]);
+        let last = first_after(&contents, 0).unwrap();
+        assert_eq!((last.number, last.block.stamp), (10, Stamp(11)));
+    }
 
     #[test]
     fn records_that_cannot_be_read_do_not_count_as_summarised_but_damaged_ones_do() {
