@@ -203,20 +203,24 @@ impl<T> Senders<T> {
         if ticket.kind == Kind::Cancel {
             self.queues[at].last_cancel = number;
             let kept_close = self.queues[at].kept_close.take();
-            self.make_way(earlier, kept_close);
+            self.make_way(id, kept_close);
         }
     }
 
-    /// Hastens the orders between a new cancel and its sender's previous one, starting at the `newest`.
-    /// Its sender's `kept_close` is among them, and is kept no longer.
-    fn make_way(&mut self, mut newest: Option<usize>, kept_close: Option<usize>) {
+    /// Hastens the orders between a new `cancel` and its sender's previous one. The sender's `kept_close` is
+    /// among them, and is kept no longer.
+    fn make_way(&mut self, cancel: usize, kept_close: Option<usize>) {
         if self.haste == 0 && kept_close.is_none() {
             return;
         }
-        while let Some(id) = newest
-            && let Command { ticket, earlier, .. } = &mut self.commands[id]
-            && ticket.kind != Kind::Cancel
+        let mut id = cancel;
+        while let Some(earlier) = self.commands[id].earlier
+            && self.commands[earlier].ticket.kind != Kind::Cancel
         {
+            id = earlier;
+        }
+        // Oldest first, which keeps the order of those that have waited equally long.
+        while let Command { ticket, later: Some(later), .. } = &mut self.commands[id] {
             if let Some(since) = &mut ticket.waits_since
                 && let is_kept = kept_close == Some(id)
                 && (is_kept || self.haste > 0)
@@ -225,7 +229,7 @@ impl<T> Senders<T> {
                 *since = since.saturating_sub(self.haste);
                 self.orders.insert(id, *since);
             }
-            newest = *earlier;
+            id = *later;
         }
     }
 
