@@ -66,9 +66,15 @@ The floor is about five cache misses that depend on one another, or 500 ns in a 
 
 | Change | Its own gain |
 | --- | --- |
-| **Windows apply only in lasting overload.** After an outage they refused a busy sender's new orders by what it had been served while liquidation had the thread | WINDOWS |
-| **A command's ticket is made by the thread that decodes it.** The leader's thread missed the cache on each command's instructions to learn its kind | TICKET |
-| **A gateway starts another batch of checks only once 16 commands wait for each that is running.** Four gateways spent 1.6 cores on checks in `flood`, mostly in batches of one or two | GATEWAY |
+| **Windows apply only in lasting overload.** After an outage they refused a busy sender's new orders by what it had been served while liquidation had the thread | Not measured on real processes. In the simulator, such a burst now sheds only orders that have waited their second |
+| **A command's ticket is made by the thread that decodes it.** The leader's thread missed the cache on each command's instructions to learn its kind | Not measured afterwards. Those misses took 0.011 to 0.020 cores |
+| **A gateway starts another batch of checks only once 16 commands wait for each that is running.** Four gateways spent 1.6 cores on checks in `flood`, mostly in batches of one or two | Not measured. It adds no timer, so a batch grows only while an earlier one runs |
+
+## Through gateways
+
+One run of the five variants went through four gateways, with 30 s of overload. It served 26% of orders and **every cancel**, and missed the three limits on times, at 370 to 420 ms.
+For four seconds commits took over 100 ms, on the collateral ledgers too, so the shared disk is the likely cause. In the other seconds from the 17th on, a lock's p99 was 43 to 118 ms and an order's 92 to 234.
+The gateways took 4.6 cores: 1.6 for checks, 0.6 in the kernel, 0.5 in their runtime, and the rest spread thinly. They still check every batch that the leader then sheds.
 
 ## What an order costs the leader
 
@@ -78,5 +84,12 @@ The largest items on `lead` are proofs' certificates, at 0.07, and compressing b
 
 In the first half of `cascade`, the oldest order of a batch waits 1.1 ms for its check, 3.1 in it and 1.0 for its block. The check includes a follower's, and its round trip.
 Smaller batches would shorten it, at a higher cost for each signature, and were not tried. An order's p99 comes from the last ten seconds of the slide, where execution is full.
+
+## What is left
+
+Neither drill has been run as written with only the kept changes. With all five variants, a `flood` with 60 s of overload passed: a cancel took 94 ms at p99, a lock 80, and 24% were served.
+
+- **Matching after a price surprises the governor.** Blocks that are already cut keep their old estimates. Pricing them again as costs are learned would close the window sooner, and was not tried.
+- **A restart's share served** has only the cheaper queue and the windows to gain from here. For a second after the outage, liquidation has most of the executing thread, and only 47,000 commands run.
 
 Executing a block while it replicates was not built. In a flood a commit takes 2 to 3 ms, and it already overlaps the execution of the block before.
