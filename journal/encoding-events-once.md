@@ -33,8 +33,8 @@ Times for an event are from 539,000 events of a small crash, gathered into block
 | --- | --- |
 | Events are encoded in their order, which is the order of memory, and grouping then copies bytes. The hash of effects uses the same bytes | A replica that is read: 142 + 41 ns an event to 108, and 163 + 43 to 150 in another run |
 | A replica that nobody reads keeps its blocks ungrouped, and a reader's first look groups them | 52 to 57 ns an event there. A feed server that turns to it waits 60 to 90 ns for each event that it lacks |
-| Their checksum is taken while they are in the cache, and joined to the rest of the record's | CHECKSUM |
-| A feed server's hubs share one table of activity, which is written in a loop of its own | Noting: 0.25 cores to about 0.02. In the disturbed run it had taken only about 0.1. It also frees 48 MiB |
+| Their checksum is taken while they are in the cache, and joined to the rest of the record's | Not timed. The run above came before it, and there summing them later took 0.03 cores. It also spares a replica that is read one copy |
+| A feed server's hubs share one table of activity, which is written in a loop of its own | Noting: 0.25 cores to about 0.03. In the disturbed run it had taken only about 0.1. It also frees 48 MiB |
 | No buffer is zeroed for a block's updates or for its record | 0.025 and 0.014 cores of `memset`. The first shows again in part as copying |
 | The audit rebuilt every waiting release's allowance in every block, and in a crash thousands wait. It now recalls those of the owners that the block has a claim's event or a seizure for | About 0.3 cores of hashing. It checks the same |
 | A call whose readings are at hand is drafted with no timer, and rare waits are boxed out of its future. The outbox's tree holds pointers, and unsent commands are in a hash table | The task and its spawning: 0.15 cores to 0.08. Reading clocks: 0.07 to 0.04 |
@@ -44,10 +44,10 @@ Times for an event are from 539,000 events of a small crash, gathered into block
 
 | Option | Result |
 | --- | --- |
-| Writing `Figures` and the number types by hand, inlined | No difference that showed through the noise. The guess was that calls and checks of capacity were the cost, but it is waiting for memory that another core wrote |
+| Writing `Figures` and the number types by hand, inlined | No difference that showed through the noise. The guess was that calls and checks of capacity were the cost, but more likely it is waiting for memory |
 | The C library's LZ4 | The same time and size as `lz4_flex`. With acceleration 8 it takes 25% less time, and writes 12% more |
 | zstd for records, from version 7 | At level 1: 1.4 times the time, and 73% of the bytes. At -1: 1.19 and 77%. At -2: 1.05 and 80%. At -5 it gains no bytes. Reading takes 1.5 to 2 times as long. So 10 MB/s of 264 would cost a new format, and cores are what binds |
-| Noting activity only once feeds resume | Reasoned. It would save the last 0.02 cores, and make a crowd wait for a pass over the window just when a server has failed |
+| Noting activity only once feeds resume | Reasoned. It would save the last 0.03 cores, and make a crowd wait for a pass over the window just when a server has failed |
 | Keeping an unread replica's events decoded | Reasoned. They must be encoded for the hash anyway, and take more memory decoded |
 
 The first three were tried in a scratch program, which was not kept.
