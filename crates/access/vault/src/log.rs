@@ -66,8 +66,29 @@ pub(crate) fn numbered(items: &[GateItem], next_slot: &mut u64) -> Vec<GateItem>
 }
 
 enum Entry<'a> {
-    Deposit { token: &'a Token, raw: U256, from: Address, owner: Option<Key>, reference: String },
-    Used { redemption: Option<Redemption>, has_moved: bool, succeeded: bool, reference: String },
+    Deposit {
+        token: &'a Token,
+        raw: U256,
+        from: Address,
+        owner: Option<Key>,
+        reference: String,
+    },
+    Used {
+        float: Address,
+        redemption: Option<Redemption>,
+        moved: Moved,
+        succeeded: bool,
+        reference: String,
+    },
+}
+
+/// What a payment's token logged as leaving the float.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Moved {
+    Nothing,
+    /// The token took a fee, or thieves took the payment.
+    Something,
+    WholeToPayee,
 }
 
 /// What a token's logs say entered and left the vault.
@@ -113,6 +134,17 @@ fn read(vault: &Vault, node: &Node, head: Head) -> Result<Block> {
         reader.outgoing = unless_refused(outgoing, &mut refusal)?.flatten();
     }
     executed.iter().for_each(|it| reader.read(it));
+    let mut verdicts = BTreeMap::new();
+    for (float, succeeded) in reader.partial_payments() {
+        *succeeded = match verdicts.get(&float) {
+            Some(verdict) => *verdict,
+            None => {
+                let verdict = vault.logged_truly(node, float, (&head, &executed));
+                unless_refused(verdict, &mut refusal)?.unwrap_or(true)
+            }
+        };
+        verdicts.insert(float, *succeeded);
+    }
     let items = reader.items(node, &head, &mut refusal)?;
     if items.len() as u64 >= ITEMS_PER_BLOCK {
         Err(chain::Error::BadAnswer(format!("block {number} has {} items", items.len())))?;
@@ -150,8 +182,9 @@ impl<'a> Reader<'a> {
                 let (redemption, reference) =
                     (self.vault.redemption_in(&it, self.number), reference());
                 self.entries.push(Entry::Used {
+                    float: log.address,
                     redemption,
-                    has_moved: false,
+                    moved: Moved::Nothing,
                     succeeded: false,
                     reference,
                 });
@@ -160,13 +193,23 @@ impl<'a> Reader<'a> {
             } else if ExecutionFailure::decode_log_data(log).is_ok() {
                 running.pop();
             } else if ExecutionSuccess::decode_log_data(log).is_ok()
-                && let Some(Entry::Used { has_moved, succeeded, .. }) =
+                && let Some(Entry::Used { moved, succeeded, .. }) =
                     running.pop().map(|it| &mut self.entries[it.1])
             {
                 // Some tokens fail by returning false, so only a log counts.
-                *succeeded = *has_moved;
+                *succeeded = *moved != Moved::Nothing;
             }
         }
+    }
+
+    /// The successes that rest on a float's word, since the token logged less than the amount to the payee.
+    fn partial_payments(&mut self) -> impl Iterator<Item = (Address, &mut bool)> {
+        self.entries.iter_mut().filter_map(|it| match it {
+            Entry::Used { float, moved: Moved::Something, succeeded: succeeded @ true, .. } => {
+                Some((*float, succeeded))
+            }
+            _ => None,
+        })
     }
 
     fn transfer(
@@ -177,18 +220,14 @@ impl<'a> Reader<'a> {
         running: Option<(Address, usize)>,
         reference: impl Fn() -> String,
     ) {
-        if let Some((float, Entry::Used { redemption: Some(paid), has_moved, .. })) =
-            running.map(|(float, it)| (float, &mut self.entries[it]))
+        if let Some(Entry::Used { float, redemption: Some(paid), moved, .. }) =
+            running.map(|it| &mut self.entries[it.1])
+            && (from, token.asset) == (*float, paid.asset)
+            && !value.is_zero()
         {
-            // Thieves can make a float log anything, and a replaced one is still read after its theft.
-            let is_enough = match float == self.float {
-                true => !value.is_zero(),
-                false => {
-                    parse_address(&paid.to).is_ok_and(|it| it == to)
-                        && value >= token.raw(paid.amount)
-                }
-            };
-            *has_moved |= from == float && paid.asset == token.asset && is_enough;
+            let is_whole =
+                parse_address(&paid.to).is_ok_and(|it| it == to) && value >= token.raw(paid.amount);
+            *moved = (*moved).max(if is_whole { Moved::WholeToPayee } else { Moved::Something });
         }
         let flow = self.flows.entry(token.address).or_default();
         match [from, to].map(|it| it == self.float || it == self.vault.reserve) {
@@ -296,7 +335,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_payment_takes_no_success_from_one_inside_it_or_from_a_replaced_floats_word() {
+    fn a_payment_takes_no_success_from_one_inside_it_or_from_a_tampered_floats_word() {
         let [reserve, float, token, payee] = [1, 2, 3, 4].map(Address::repeat_byte);
         let file = format!(
             "deployment = '{}'\nledger = 1\nchain_id = 1\nstart = 0\nstride = 1\nreserve = '{reserve}'
@@ -333,13 +372,11 @@ mod tests {
         };
         let end = ExecutionSuccess { txHash: B256::ZERO, payment: U256::ZERO }.encode_log_data();
         let (moved, end) = (pay(payee, 5), Log { address: float, data: end });
-        let outcomes = |is_replaced: bool, logs: &[Log]| {
+        let outcomes = |is_tampered: bool, logs: &[Log]| {
             let mut reader = Reader::new(&vault, 0);
-            if is_replaced {
-                (reader.float, reader.outgoing) = (Address::ZERO, Some(float));
-            }
             let (input, logs) = (Default::default(), logs.into());
             reader.read(&Executed { hash: B256::ZERO, to: None, input, logs });
+            reader.partial_payments().for_each(|it| *it.1 = !is_tampered);
             let outcome = |entry: &Entry| match entry {
                 Entry::Used { redemption, succeeded, .. } => {
                     (redemption.as_ref().unwrap().id, *succeeded)

@@ -1,6 +1,6 @@
 //! A Safe that makes plain calls under its owners' ECDSA signatures, and its factory.
 
-use alloy_primitives::{Address, U256, keccak256};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
 use alloy_sol_types::{SolCall, SolInterface, SolValue};
 
 use super::Simulated;
@@ -11,6 +11,7 @@ use crate::abi::Safe::{
     setupCall,
 };
 use crate::abi::SafeFactory::{ProxyCreation, createProxyWithNonceCall};
+use crate::abi::Token::transferCall;
 use crate::{Code, recover};
 
 #[derive(Clone)]
@@ -40,6 +41,7 @@ impl Run {
             SafeCalls::setup(_) => return None,
             SafeCalls::nonce(_) => safe.nonce.abi_encode(),
             SafeCalls::masterCopy(_) => safe.singleton.abi_encode(),
+            SafeCalls::getStorageAt(_) => Bytes::from([0; 32]).abi_encode(),
             SafeCalls::getOwners(_) => safe.owners.abi_encode(),
             SafeCalls::getThreshold(_) => U256::from(safe.threshold).abi_encode(),
             SafeCalls::getModulesPaginated(_) => {
@@ -69,7 +71,9 @@ impl Run {
             signatures.map(|it| Some(recover(digest, it)?.0)).collect::<Option<_>>()?;
         require(signers.is_sorted_by(|one, next| one < next))?;
         require(signers.iter().all(|it| safe.owners.contains(it)))?;
-        require(it.operation == 0 && it.value.is_zero() && it.gasPrice.is_zero())?;
+        // It runs no other contract's code as its own.
+        require(it.value.is_zero() && (it.operation == 0 || self.state.code(it.to).is_empty()))?;
+        let safe = self.state.safes.get_mut(&at)?;
         let additional = (safe.nonce, from, safe.threshold as u64).abi_encode();
         safe.nonce += 1;
         let started = SafeMultiSigTransaction {
@@ -87,9 +91,14 @@ impl Run {
         };
         self.emit(at, started);
         let succeeded = self.call(at, it.to, &it.data).is_some();
+        let payment = it.baseGas.checked_mul(it.gasPrice)?;
+        if !payment.is_zero() {
+            let refund = transferCall { to: it.refundReceiver, value: payment };
+            self.call(at, it.gasToken, &refund.abi_encode())?;
+        }
         match succeeded {
-            true => self.emit(at, ExecutionSuccess { txHash: digest, payment: U256::ZERO }),
-            false => self.emit(at, ExecutionFailure { txHash: digest, payment: U256::ZERO }),
+            true => self.emit(at, ExecutionSuccess { txHash: digest, payment }),
+            false => self.emit(at, ExecutionFailure { txHash: digest, payment }),
         }
         require(succeeded || !it.safeTxGas.is_zero()).map(|()| succeeded)
     }

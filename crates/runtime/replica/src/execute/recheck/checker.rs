@@ -9,14 +9,14 @@ use futures::future::{self, BoxFuture, Either, Ready};
 use host::{Host, Pending};
 use ledger::CheckedBlock;
 use tokio::sync::{oneshot, watch};
-use wire::{Block, LogEntry, QUORUM, Refusal, Sifted, Signed, Verified};
+use wire::{AttestedBatch, Block, LogEntry, QUORUM, Refusal, Sifted, Signed, Verified, Verifier};
 
 use super::verdicts::Verdicts;
 use crate::Config;
 use crate::execute::Head;
 use crate::metrics::Metrics;
 
-/// An entry up to this long is decoded in place, which takes less than waking a thread.
+/// Entries up to this long in all are decoded in place, which takes less than waking a thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
 /// This many signatures are checked there too. A replica with such short entries has little else to do while its
 /// log is being synced.
@@ -25,8 +25,10 @@ const INLINE_SIGNATURES_MAX: usize = 48;
 const BATCH_COMMANDS_MIN: usize = 96;
 /// The most jobs for one block.
 const JOBS_MAX: usize = 6;
-/// Entries that have committed already share a job until they have this many bytes.
-const SHARED_JOB_BYTES: usize = 128 << 10;
+/// Entries that have committed already share a job, and so one batch, until they have this many bytes.
+const REPLAY_JOB_BYTES: usize = 128 << 10;
+/// The same for new entries, the first of which may soon be needed.
+const EARLY_JOB_BYTES: usize = 32 << 10;
 
 type Verdict = Result<Verified, Refusal>;
 
@@ -43,11 +45,12 @@ pub struct Checking {
     first_job: Either<Ready<Partial>, BoxFuture<'static, Partial>>,
 }
 
-/// A block whose commands have been taken out, and sorted by whether their signatures are needed.
-struct Opened {
-    entry: LogEntry,
-    block: Block,
-    commands: Sifted,
+struct Unchecked {
+    bytes: Bytes,
+    /// If it has been decoded already. A check uses that up.
+    decoded: Option<(LogEntry, Block)>,
+    /// Whether this replica may have checked it before it was restarted.
+    is_replayed: bool,
 }
 
 /// A block that is checked, but for the signatures that other jobs have.
@@ -55,12 +58,14 @@ struct Partial {
     entry: LogEntry,
     block: CheckedBlock,
     other_jobs: Vec<Pending<Vec<(usize, Verdict)>>>,
+    /// How many commands' own signatures are checked, in all the jobs.
+    rechecks: usize,
 }
 
 impl Checking {
     /// The block's encoding, and the block. Call it only for one that has committed.
     pub async fn finish(self) -> (Bytes, CheckedBlock) {
-        let Partial { entry, mut block, other_jobs } = self.first_job.await;
+        let Partial { entry, mut block, other_jobs, .. } = self.first_job.await;
         for job in other_jobs {
             job.await.into_iter().for_each(|(place, verdict)| block.commands[place] = verdict);
         }
@@ -83,94 +88,105 @@ impl Checker {
 
     /// Takes a block that this replica checked as leader.
     pub fn adopt(self: &Arc<Self>, entry: LogEntry, block: CheckedBlock) -> Checking {
-        self.in_place(Partial { entry, block, other_jobs: vec![] })
+        self.in_place(Partial { entry, block, other_jobs: vec![], rechecks: 0 })
     }
 
-    /// Starts on an entry that is new to this replica.
-    pub fn start(self: &Arc<Self>, bytes: Bytes) -> Checking {
-        if LogEntry::block_bytes(&bytes) > INLINE_BYTES_MAX {
-            return self.on_pool(|checker| checker.check(checker.open(bytes, false)));
+    /// Starts on entries that are new to this replica.
+    pub fn start(self: &Arc<Self>, entries: Vec<Bytes>) -> Vec<Checking> {
+        let is_short =
+            entries.iter().map(|it| LogEntry::block_bytes(it)).sum::<usize>() <= INLINE_BYTES_MAX;
+        let entries = Vec::from_iter(entries.into_iter().map(|bytes| Unchecked {
+            decoded: is_short.then(|| read(&bytes)),
+            bytes,
+            is_replayed: false,
+        }));
+        let signatures = entries.iter().flat_map(|it| &it.decoded).map(|it| signatures_in(&it.1));
+        if !is_short || signatures.sum::<usize>() > INLINE_SIGNATURES_MAX {
+            return self.on_pool(entries, EARLY_JOB_BYTES);
         }
-        let opened = self.open(bytes, false);
-        if opened.commands.unattested.len() + QUORUM * opened.block.proofs.len()
-            > INLINE_SIGNATURES_MAX
-        {
-            return self.on_pool(|checker| checker.check(opened));
-        }
-        self.in_place(self.check(opened))
+        self.check_together(entries).into_iter().map(|it| self.in_place(it)).collect()
     }
 
     /// Starts on committed entries, which this replica may have checked before it was restarted.
     pub fn replay(self: &Arc<Self>, entries: Vec<Bytes>) -> Vec<Checking> {
-        let (mut checks, mut job, mut job_bytes) = (vec![], vec![], 0);
-        let mut entries = entries.into_iter().peekable();
-        while let Some(bytes) = entries.next() {
-            let (sender, partial) = oneshot::channel();
-            let partial = partial.map(|it| it.expect("a worker thread panicked")).boxed();
-            checks.push(Checking { checker: self.clone(), first_job: Either::Right(partial) });
-            job_bytes += LogEntry::block_bytes(&bytes);
-            job.push((bytes, sender));
-            if job_bytes >= SHARED_JOB_BYTES || entries.peek().is_none() {
-                let (checker, job) = (self.clone(), std::mem::take(&mut job));
-                drop(self.host.compute(move || checker.replay_together(job)));
-                job_bytes = 0;
-            }
-        }
-        checks
-    }
-
-    /// The results are sent together, so that they share a wake-up.
-    fn replay_together(&self, entries: Vec<(Bytes, oneshot::Sender<Partial>)>) {
-        let checked = entries.into_iter().map(|(bytes, sender)| {
-            let is_known_good = self.verdicts.is_known_good(&bytes);
-            (self.check(self.open(bytes, is_known_good)), sender)
-        });
-        Vec::from_iter(checked)
-            .into_iter()
-            .for_each(|(partial, sender)| drop(sender.send(partial)));
+        let replayed = |bytes| Unchecked { bytes, decoded: None, is_replayed: true };
+        self.on_pool(entries.into_iter().map(replayed).collect(), REPLAY_JOB_BYTES)
     }
 
     fn in_place(self: &Arc<Self>, partial: Partial) -> Checking {
         Checking { checker: self.clone(), first_job: Either::Left(future::ready(partial)) }
     }
 
-    fn on_pool(self: &Arc<Self>, job: impl FnOnce(&Self) -> Partial + Send + 'static) -> Checking {
-        let checker = self.clone();
-        let first_job = Either::Right(self.host.compute(move || job(&checker)).boxed());
-        Checking { checker: self.clone(), first_job }
-    }
-
-    fn open(&self, bytes: Bytes, is_known_good: bool) -> Opened {
-        let (entry, mut block) = LogEntry::read(bytes)
-            .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"));
-        // A stored verdict may rest on attestations, so execution must see those again.
-        let mut commands = Sifted::new(std::mem::take(&mut block.commands), &block.attested);
-        if is_known_good {
-            for (place, signed) in commands.unattested.drain(..) {
-                commands.verdicts[place] = Ok(Verified::checked_before(signed));
+    /// A job ends with the entry that gives it `job_bytes`. Its results are sent together, to share a wake-up.
+    fn on_pool(self: &Arc<Self>, entries: Vec<Unchecked>, job_bytes: usize) -> Vec<Checking> {
+        let (mut checks, mut job, mut bytes) =
+            (vec![], <(Vec<_>, Vec<oneshot::Sender<_>>)>::default(), 0);
+        let mut entries = entries.into_iter().peekable();
+        while let Some(entry) = entries.next() {
+            let (sender, partial) = oneshot::channel();
+            let partial = partial.map(|it| it.expect("a worker thread panicked")).boxed();
+            checks.push(Checking { checker: self.clone(), first_job: Either::Right(partial) });
+            bytes += LogEntry::block_bytes(&entry.bytes);
+            job.extend([(entry, sender)]);
+            if bytes >= job_bytes || entries.peek().is_none() {
+                let (checker, (entries, senders)) = (self.clone(), std::mem::take(&mut job));
+                drop(self.host.compute(move || {
+                    let checked = checker.check_together(entries).into_iter().zip(senders);
+                    checked.for_each(|(partial, sender)| drop(sender.send(partial)));
+                }));
+                bytes = 0;
             }
         }
-        Opened { entry, block, commands }
+        checks
     }
 
-    /// Checks the proofs and one batch of signatures, and starts a job for each other batch.
-    fn check(&self, Opened { entry, block, commands }: Opened) -> Partial {
-        let Sifted { mut verdicts, mut unattested } = commands;
-        let count = unattested.len();
-        self.metrics.signature_rechecks.inc_by(count as u64);
-        let jobs = (count / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
+    /// All that this job checks of the entries is one batch of signatures.
+    fn check_together(&self, mut entries: Vec<Unchecked>) -> Vec<Partial> {
+        let checked = Verifier::together(|verifier| {
+            Vec::from_iter(entries.iter_mut().map(|it| self.check(it, verifier)))
+        });
+        self.metrics.signature_rechecks.inc_by(checked.iter().map(|it| it.rechecks as u64).sum());
+        checked
+    }
+
+    /// Checks the proofs, the attestations and one batch of commands, and starts a job for each other batch.
+    fn check(&self, unchecked: &mut Unchecked, verifier: &mut Verifier) -> Partial {
+        let (entry, mut block) = unchecked.decoded.take().unwrap_or_else(|| read(&unchecked.bytes));
+        // A stored verdict may rest on attestations, so execution must see those again.
+        let Sifted { mut verdicts, mut unattested } =
+            Sifted::with(std::mem::take(&mut block.commands), &block.attested, verifier);
+        if unchecked.is_replayed && self.verdicts.is_known_good(&entry.bytes) {
+            for (place, signed) in unattested.drain(..) {
+                verdicts[place] = Ok(Verified::checked_before(signed));
+            }
+        }
+        let rechecks = unattested.len();
+        let jobs = (rechecks / BATCH_COMMANDS_MIN).clamp(1, JOBS_MAX);
         let other_jobs = ((1..jobs).rev())
-            .map(|job| unattested.split_off(job * count / jobs))
-            .map(|batch| self.host.compute(|| check_signatures(batch)))
+            .map(|job| unattested.split_off(job * rechecks / jobs))
+            .map(|batch| self.host.compute(|| check_signatures(batch, &mut Verifier::default())))
             .collect();
-        check_signatures(unattested).into_iter().for_each(|(place, it)| verdicts[place] = it);
+        for (place, verdict) in check_signatures(unattested, verifier) {
+            verdicts[place] = verdict;
+        }
         let links = self.head.borrow().as_ref().map(|head| head.links.clone()).unwrap_or_default();
-        let block = CheckedBlock { commands: verdicts, ..CheckedBlock::check(block, &links) };
-        Partial { entry, block, other_jobs }
+        let block = CheckedBlock::check_proofs(block, verdicts, &links, verifier);
+        Partial { entry, block, other_jobs, rechecks }
     }
 }
 
-fn check_signatures(batch: Vec<(usize, Signed)>) -> Vec<(usize, Verdict)> {
+fn read(entry: &Bytes) -> (LogEntry, Block) {
+    LogEntry::read(entry.clone())
+        .unwrap_or_else(|cause| panic!("this program cannot run a block in its log: {cause}"))
+}
+
+/// Those of commands and proofs, if the attestations are good.
+fn signatures_in(block: &Block) -> usize {
+    let attested = block.attested.iter().map(AttestedBatch::present_count).sum();
+    block.commands.len().saturating_sub(attested) + QUORUM * block.proofs.len()
+}
+
+fn check_signatures(batch: Vec<(usize, Signed)>, verifier: &mut Verifier) -> Vec<(usize, Verdict)> {
     let (places, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    places.into_iter().zip(Verified::check_all(commands)).collect()
+    places.into_iter().zip(Verified::check_all_with(commands, verifier)).collect()
 }
