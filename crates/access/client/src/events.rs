@@ -205,13 +205,13 @@ impl EventStreams {
             && self.sources.iter().all(|it| it.seat != seat)
     }
 
-    /// Of the free followers that keep up, one that was given up longest ago, or never. The seat after the
-    /// leader's comes first, since it gets each block at once anyway. The others can then get batches.
+    /// Of the free followers that keep up, one that was given up longest ago, or never.
     fn next_follower(&self) -> Option<usize> {
         let mut seats = self.finder.keeping_up(Role::Follower, LAG_MAX);
         seats.retain(|seat| self.is_free(*seat, REST));
-        let leader = (0..KEYS).find(|seat| self.finder.leads(*seat)).unwrap_or_default();
-        seats.into_iter().min_by_key(|seat| (self.seats[*seat].left, (seat + KEYS - leader) % KEYS))
+        let longest = seats.iter().map(|seat| self.seats[*seat].left).min()?;
+        seats.retain(|seat| self.seats[*seat].left == longest);
+        Some(*self.finder.host().random.pick(&seats))
     }
 
     fn open(&mut self, seat: usize) {

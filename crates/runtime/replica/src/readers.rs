@@ -13,6 +13,12 @@ use crate::peers::Note;
 /// leaves no gap.
 pub const PACES_UNREAD: u32 = 3;
 
+/// The venue's followers never do. Its leader cuts only as much as its two quickest followers execute,
+/// and batches would hide which those are.
+pub fn accepts_batches(node: &Node) -> bool {
+    node.config.ledger != LedgerId::VENUE && node.readers.load(Relaxed) == 0
+}
+
 /// Counts in [`Node::readers`] until it is dropped.
 pub struct Reading(Arc<Node>);
 
@@ -29,13 +35,7 @@ impl Reading {
     /// Gives nothing unless `request` opens a stream that margin waits for, or one for a feed server.
     /// A linearizable read needs no note, since it asks the leader.
     pub fn begun_by(node: &Arc<Node>, request: &Request) -> Option<Self> {
-        let is_urgent = match request {
-            Request::Proofs { .. } | Request::Events { .. } => true,
-            Request::Subscribe { .. } | Request::Resume { .. } => {
-                node.config.ledger == LedgerId::VENUE
-            }
-            _ => false,
-        };
+        let is_urgent = matches!(request, Request::Proofs { .. } | Request::Events { .. });
         is_urgent.then(|| Self::new(node))
     }
 }
