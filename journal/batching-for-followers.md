@@ -66,14 +66,15 @@ With the wait that follows the median, a 25 s crash at a tenth of the size ran a
 
 Followers of one ledger in one run need no such caution. At 3,000 orders a second a venue follower took 900 µs and 5.8 wake-ups for a block, and one that got batches 560 µs and 2.8.
 
-Two smaller changes followed, and their one full-size run was spoiled by other load:
+**Only collateral ledgers kept the batches,** as told below, so the gain that stands is their 0.5 cores. The figures above were taken with batches on the venue too.
 
-- **Feed servers read the seat after the leader's first.** Two of them had kept three followers from getting batches, and now two can get them. The table above puts that at 0.25 cores.
-- **An observer is shipped the log every 30 ms, and not 10,** since it executes no more often. The eight observers' main threads took 0.16 cores in that run, against 0.29, though with fewer blocks. An observer is up to 20 ms further behind.
+An observer is now shipped the log every 30 ms, and not 10, since it executes no more often. In a full-size run that other load spoiled, the eight observers' main threads took 0.16 cores against 0.29, though with fewer blocks. An observer is up to 20 ms further behind.
 
 ## What failed, and wrong guesses
 
 - **The first build made no batches at all.** It counted every feed and every reader of the log as urgent. Each of the drill's threads subscribes at a random follower, and observers did not say who they were.
+- **Batches on the venue** saved 0.25 cores for each follower that got them, and feed servers were steered to one follower so that two could (`5bf07458` has both). But `two_such_followers_do_not_slow_a_flood` then took 58 ms against 47.
+  The governor's window follows the two followers that execute first, and batches go by who syncs first. A collateral ledger under load certifies nearly every block, which finds the quick ones, and the venue does not. Giving `rely_on` the governor's quorum might win this back.
 - **A fixed wait of 3 ms** before sending to everyone worked on a quiet host. It would have switched batches off on a slow one, where commits take 7 ms and processors are shortest.
 - **Misses of the instruction TLB** seemed a likely cause of so flat a profile, with 80 MB of code. A preloaded library moved the code into huge pages. Run beside the plain program, twice, a block cost 0 to 6% less. That does not pay for unsafe code and a private copy for each process.
 - **Not signing checkpoints that nobody will use** would save 0.03 cores in all, and replicas that skip different ones could fail to certify any. A batch's signatures share one write instead.
