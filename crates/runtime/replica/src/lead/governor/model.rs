@@ -436,19 +436,21 @@ fn while_execution_is_overdue_only_a_proof_calls_for_a_block() {
 
 #[test]
 fn blocks_grow_while_orders_are_late_if_each_has_a_cost_of_its_own() {
-    let gap = |block_cost: u64, lateness| {
+    let gap = |block_cost: u64, lateness, commit_time: u64| {
         let mut governor = Governor::new(0, true);
         let demand = Demand { any: true, lateness, ..Demand::default() };
         for now in (0..=2_000).map(|block| block * 10_000) {
             governor.cut(demand, Stamp(now), now, |_| None);
+            let (stamp, now) = (Stamp(now), now + commit_time);
             governor.committed(now);
-            governor.executed(Stamp(now), &Work::default(), block_cost, false, now);
-            (1..5).for_each(|seat| governor.reported(seat, Stamp(now), now));
+            governor.executed(stamp, &Work::default(), block_cost, false, now);
+            (1..5).for_each(|seat| governor.reported(seat, stamp, now));
         }
         (governor.due(demand, 20_000_000).unwrap() - 20_000_000 + 50) / 100 * 100
     };
-    assert_eq!([0.0, 0.8, 1.0].map(|lateness| gap(150, lateness)), [2_000, 2_400, 3_000]);
-    assert_eq!([10, 40].map(|block_cost| gap(block_cost, 1.0)), [2_000, 2_600]);
+    assert_eq!([0.0, 0.8, 1.0].map(|lateness| gap(150, lateness, 0)), [2_000, 2_400, 3_000]);
+    assert_eq!([10, 40].map(|block_cost| gap(block_cost, 1.0, 0)), [2_000, 2_600]);
+    assert_eq!([5_000, 9_000].map(|commit_time| gap(150, 1.0, commit_time)), [5_000, 7_000]);
 }
 
 #[test]
