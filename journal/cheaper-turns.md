@@ -66,7 +66,7 @@ The floor is about five cache misses that depend on one another, or 500 ns in a 
 
 | Change | Its own gain |
 | --- | --- |
-| **Windows apply only in lasting overload.** After an outage they refused a busy sender's new orders by what it had been served while liquidation had the thread | Not measured on real processes. In the simulator, such a burst now sheds only orders that have waited their second |
+| **Windows apply only in lasting overload.** After an outage they refused a busy sender's new orders by what it had been served while liquidation had the thread | In the simulator, a burst that ends with a quicker venue sheds 352 of 4,800 batches, against 627. Not measured on real processes |
 | **A command's ticket is made by the thread that decodes it.** The leader's thread missed the cache on each command's instructions to learn its kind | Not measured afterwards. Those misses took 0.011 to 0.020 cores |
 | **A gateway starts another batch of checks only once 16 commands wait for each that is running.** Four gateways spent 1.6 cores on checks in `flood`, mostly in batches of one or two | Not measured. It adds no timer, so a batch grows only while an earlier one runs |
 
@@ -90,6 +90,8 @@ Smaller batches would shorten it, at a higher cost for each signature, and were 
 Neither drill has been run as written with only the kept changes. With all five variants, a `flood` with 60 s of overload passed: a cancel took 94 ms at p99, a lock 80, and 24% were served.
 
 - **Matching after a price surprises the governor.** Blocks that are already cut keep their old estimates. Pricing them again as costs are learned would close the window sooner, and was not tried.
+- **A quiet account beside 10,000 fresh keys waits 36 simulated ms on average,** and its test allows 50. That test's runtime is not seeded, so its runs differ.
+  While the venue's followers got the log in batches, the mean was 40 and 2 runs of 40 failed. Without them, the longest two of 412 took exactly 50 ms.
 - **A restart's share served** has only the cheaper queue and the windows to gain from here. For a second after the outage, liquidation has most of the executing thread, and only 47,000 commands run.
 
 Executing a block while it replicates was not built. In a flood a commit takes 2 to 3 ms, and it already overlaps the execution of the block before.

@@ -119,7 +119,6 @@ fn until_overload_has_lasted_only_an_order_that_has_waited_a_second_is_shed() {
         let (answers, ()) = tokio::join!(offered, recovering);
         let shed = Vec::from_iter(answers.iter().filter(|it| !it.has_run).map(|it| it.wait));
         let early = shed.iter().filter(|wait| **wait < millis(1_000)).count();
-        println!("SHED {} of {}", shed.len(), answers.len());
         assert!(!shed.is_empty() && early == 0, "{early} of {}", shed.len());
     });
 }
