@@ -81,9 +81,12 @@ impl Left {
     }
 }
 
-/// Whether one of the `others` has gone past `block`, and has skipped none since.
-fn is_recorded_elsewhere(block: u64, others: &[Coverage]) -> bool {
-    others.iter().any(|it| it.last > block && it.missing().iter().all(|run| run.1 <= block))
+/// Whether one of the `others` has reached `base`, and has skipped no block since `block`.
+///
+/// It is not enough to be past `block`. Records can be ahead of an observer's own log after a restart, so
+/// two observers can each be past the other's.
+fn is_recorded_elsewhere(block: u64, base: u64, others: &[Coverage]) -> bool {
+    others.iter().any(|it| it.last >= base && it.missing().iter().all(|run| run.1 <= block))
 }
 
 /// The version of the ledger's first block.
@@ -238,7 +241,7 @@ impl Source {
     }
 
     /// Whether an observer should wait for the replicas that are away, since the others do not have
-    /// its next entry. It should if no other observer has that block, and waiting costs no later one.
+    /// its next entry. It should if no other observer has all that it would skip, and waiting costs no later block.
     async fn is_worth_waiting(&self, copy: &Copy) -> bool {
         let Some(((key, _), last)) = self.observer.as_ref().zip(copy.mirror.last()) else {
             return false;
@@ -252,7 +255,7 @@ impl Source {
         // After a restore, those that are away will give up what they hold.
         let lasts =
             |it: &Base| it.will_last && it.index > last.index && !has_skipped(last.term, it.term);
-        bases.iter().any(lasts) && !is_recorded_elsewhere(last.index, &others)
+        bases.iter().any(|it| lasts(it) && !is_recorded_elsewhere(last.index, it.index, &others))
     }
 
     /// Those of the replicas that answer in time.

@@ -263,28 +263,35 @@ async fn a_moment_of_full_disk_lets_no_held_block_go() {
     group.records().await;
 }
 
+/// Leaves the observers' next blocks with seats 3 and 4 alone, which are down for a minute so far.
+/// Returns a block from which the other three hold the log.
+async fn strand_observers(group: &mut Group) -> u64 {
+    group.observers.iter_mut().for_each(Observer::kill);
+    for _ in 0..3 {
+        run_often(group).await;
+    }
+    group.seats[3..].iter_mut().for_each(Seat::kill);
+    for seat in &mut group.seats[..3] {
+        seat.kill();
+        let host = seat.machine.start();
+        host.disk.folder("data".as_ref()).unwrap().remove_subfolder("held").unwrap();
+        seat.start_on(host);
+    }
+    let later = group.serving(2).await.executed.number;
+    run_often(group).await;
+    group.observers.iter_mut().for_each(Observer::start);
+    for _ in 0..2 {
+        pass(30_000).await;
+        run_often(group).await;
+    }
+    later
+}
+
 #[tokio::test(start_paused = true)]
 async fn observers_wait_for_the_two_replicas_that_alone_hold_their_next_block() {
     for do_they_return in [true, false] {
         let mut group = busy_ledger(1 << 20).await;
-        group.observers.iter_mut().for_each(Observer::kill);
-        for _ in 0..3 {
-            run_often(&group).await;
-        }
-        group.seats[3..].iter_mut().for_each(Seat::kill);
-        for seat in &mut group.seats[..3] {
-            seat.kill();
-            let host = seat.machine.start();
-            host.disk.folder("data".as_ref()).unwrap().remove_subfolder("held").unwrap();
-            seat.start_on(host);
-        }
-        let later = group.serving(2).await.executed.number;
-        run_often(&group).await;
-        group.observers.iter_mut().for_each(Observer::start);
-        for _ in 0..2 {
-            pass(30_000).await;
-            run_often(&group).await;
-        }
+        let later = strand_observers(&mut group).await;
         for seat in 3..5 {
             match do_they_return {
                 true => group.seats[seat].start(),
@@ -299,6 +306,20 @@ async fn observers_wait_for_the_two_replicas_that_alone_hold_their_next_block() 
             missing.is_empty() == do_they_return && missing.iter().all(|it| it.1 <= later),
             "{missing:?}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_observer_waits_although_the_other_has_the_first_of_the_blocks_that_it_would_skip() {
+    let mut group = busy_ledger(1 << 20).await;
+    group.observers[0].kill();
+    run_often(&group).await;
+    pass(3_000).await;
+    strand_observers(&mut group).await;
+    wipe(&mut group.observers[1]);
+    group.seats[3..].iter_mut().for_each(Seat::start);
+    for index in 0..2 {
+        lacks_nothing(&group, index).await;
     }
 }
 
