@@ -99,6 +99,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Comparing a snapshot before it is kept](comparing-snapshots.md)
 - [Signing a snapshot's hash](signing-snapshots.md)
 - [Starting from a peer's snapshot](starting-from-a-peer.md)
+- [Cheaper cuts](cheaper-cuts.md)
 
 ## Signatures
 
@@ -235,6 +236,8 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Runs on separate machines, and an hour of faults](separate-machines.md)
 - [`worst-day` on separate machines](worst-day-on-separate-machines.md)
 - [`worst-day` on separate machines, with observers and feed servers](worst-day-with-feed-servers.md)
+- [`worst-day` on separate machines, with cheaper roles](worst-day-with-cheaper-roles.md)
+- [Cheaper turns, and shorter blocks in overload](cheaper-turns.md)
 - [Losing a zone, through gateways](losing-a-zone.md)
 - [The standby, the history, an upgrade and failovers at full size](running-for-years.md)
 - [`cascade` and `worst-day` on separate machines, with longer blocks](separate-machines-again.md)

@@ -39,7 +39,7 @@ Then the same variants ran in a harder `cascade`, of 95,000 orders a second and 
 | **3; 6, kept** | 91,000 | 0.65 | 11; **31** | 20; 171 |
 
 A queue outlasts its second, and the variants always came in one order, so only the proofs' column is firm. A proof's arrival is taken to be even over the gap before its block.
-It showed no loss, so there is one constant and no special case. **The cost** is 3% fewer orders served in a flood, and up to twice as many blocks while orders are late.
+It showed no loss. But separate machines [did](worst-day-with-cheaper-roles.md#gaps-of-3-ms), so the gap now follows a commit's time, from 3 to 7 ms. **The cost** is 3% fewer orders served in a flood, and up to twice as many blocks while orders are late.
 A host that is short of processors may pay more, and that was not measured. The queue still grows to 20 ms as commands near being refused for want of room.
 
 ## The fair queue
@@ -87,7 +87,7 @@ Smaller batches would shorten it, at a higher cost for each signature, and were 
 
 ## What is left
 
-Neither drill has been run as written with only the kept changes. With all five variants, a `flood` with 60 s of overload passed: a cancel took 94 ms at p99, a lock 80, and 24% were served.
+Both drills passed as written at `6e4fec3e`, once each. In `flood` a cancel took 64 ms at p99 and a lock 43, with 28% served. `restart-in-crash` served 98.5%, with an outage of 2.4 s.
 
 - **Matching after a price surprises the governor.** Blocks that are already cut keep their old estimates. Pricing them again as costs are learned would close the window sooner, and was not tried.
 - **A quiet account beside 10,000 fresh keys waits 36 simulated ms on average,** and its test allows 50. That test's runtime is not seeded, so its runs differ.

@@ -86,5 +86,14 @@ These come from reading, and none has a test.
 
 - The audit does not count small holders or require deposits.
 
+## From the work on 0.6.0's speed
+
+- In one `failover` of `6e4fec3e`, with a core stolen on average, the venue served under half of its orders for two seconds. That began as its last killed leader returned, and was not traced.
+- `backing --full` failed in 4 of 177 calls just after replicas had restarted or rejoined empty, with "this replica does not have those messages". So did 0.5.0's.
+- After three replicas were down for 7.5 s, commits resumed up to 2.6 s after their restart, and 3.1 s in 0.5.0.
+- `orders_that_expire_while_they_wait_for_their_check_are_shed_unchecked` failed twice in about 600 runs: an answer after the first shed one was not `overloaded`. Its runtime is not seeded.
+- A replaced float that has logged no tampering has no limit on its handover. A guard from its set-up, or a threshold of one with a stolen key of the gate, could hold it up.
+- No test on real processes has put a forged command inside a committed block, since an honest leader refuses it first.
+
 ## From the check of every promise
 

@@ -171,3 +171,63 @@ So this host is fast enough, and the same code sheds on the slower ones above. `
 
 A collateral replica executes short blocks on its main thread, so some of its execution is in the second row. The kernel had 2.4 cores of all this.
 The machines compute rather than wait for the disk, so each of the first six rows got its own work.
+
+## After that work
+
+One run of `6e4fec3e` on the same Xeon, two hours later, again with nothing stolen. A lock took **7.2 ms, and 20.7 at p99,** which is 2.2 and 6.5 times the limit. An order took 11.2 and 22.5, and all were served.
+The product used 15.0 cores and the drill 2.8. It wrote 257 MB/s, and its largest process had 1,693 MB.
+
+| A lock's stage | Mean of all locks, ms | Mean of the slowest 1%, ms | What the slowest wait for |
+| --- | --- | --- | --- |
+| The trader signs it | 0.2 | 0.3 | |
+| Its home block is cut | 2.1 | 3.9 | The gap between blocks |
+| That block commits | 1.7 | 6.2 | Three disks, which are one here |
+| Its proof's block is cut | 0.9 | 2.1 | Three signatures and a relay |
+| The feed shows the claim | 3.0 | **11.9** | Blocks ahead of it, late in the slide |
+
+In the same 14 s of the crash, 20.2 of the 32 processors were busy. The kernel still had 2.4.
+
+| Work, in cores | The venue's leader | Its four followers | 15 collateral replicas | 8 observers | Others | All | Before |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Replication, signing and the log | 0.47 | 1.41 | 2.6 | 0.27 | Relays 0.25 | **5.0** | 5.0 |
+| Checking, hashing and decoding commands | 1.18 | 1.83 | 0.73 | 0.60 | | **4.3** | 5.5 |
+| Execution | 0.50 | 2.01 | 0.22 | 1.09 | | **3.8** | 4.0 |
+| Events: feeds, hashes and records | 0.17 | 0.40 | 0.05 | 0.65 | Feed servers 0.43 | **1.7** | 2.1 |
+| Cuts | 0.13 | 0.50 | 0.35 | 0.12 | | **1.1** | 1.9 |
+| The leader's connections and queues | 0.62 | | | | | **0.6** | 0.6 |
+| The load and its audit | | | | | 3.27 | 3.3 | 3.8 |
+
+The collateral replicas' replication fell by 0.4, and the venue's rose by 0.3. That rise was not traced.
+
+| Change | Its own gain | Its cost |
+| --- | --- | --- |
+| [Full batches of trades, and one batch for a block's signatures](cheaper-checks.md) | 1.14 and 0.41 cores at the peak | The typical order takes about 3 ms longer there |
+| [Cheaper cuts](cheaper-cuts.md) | 1.0 cores | One whole cut when version 7 is activated |
+| [Batches for two followers of a collateral ledger](batching-for-followers.md) | 0.5 cores | Those two are up to 20 ms behind |
+| [Events encoded once, and a cheaper client and audit](encoding-events-once.md) | 0.5 cores, and 0.9 of the drill's | |
+| [Shorter blocks while orders are late, and a cheaper queue](cheaper-turns.md) | In `flood`, a cancel's p99 at the leader fell from 97 ms to 64 | 3% fewer orders served in a flood |
+| [Less work in execution](executing-real-blocks.md) | 3 to 5% of it | |
+| [A profile-guided build](profile-guided-build.md), in packages only | 8% of a venue follower, against `--release` | It was not compared with the `production` profile that packages had |
+
+Each was measured alone on its own branch, mostly in one run and without link-time optimisation. They add up to more than the 3.0 cores that the whole gained in these 14 s.
+
+`40c5cef8` had all of them, and batches for the venue's followers too. It alternated with 0.5.0 on a quiet EPYC without IFMA. Every run passed, with a clean audit.
+
+| | 0.5.0 | `40c5cef8` | 0.5.0 on 24 threads | `40c5cef8` on 24 |
+| --- | --- | --- | --- | --- |
+| Lock p99, ms | 37.6; 40.4; 34.3 | 30.5; 29.1; 31.1 | 46; 71; 54 | 56; 54; 48 |
+| Its median, ms | 12.2; 12.4; 12.1 | 13.4; 13.4; 13.7 | 13.8; 16.5; 16.1 | 14.9; 14.9; 15.2 |
+| Order p99, ms | 52; 49; 43 | 38; 35; **65** | 61; 138; 89 | **330; 324;** 64 |
+| Its median, ms | 12.6; 12.6; 12.2 | 16.1; 16.0; 16.3 | 15.0; 18.4; 17.9 | 17.5; 17.5; 17.9 |
+| Orders served, % | 100 in each | 100 in each | 100 in each | 100; 99.95; 100 |
+| Slowest seizure, ms | 545; 561; 549 | 561; 594; **946** | 590; 1,139; 647 | 1,049; 1,172; 655 |
+| The product's cores | 19.0; 18.8; 18.8 | 15.8; 15.9; 15.8 | 16.8; 17.2; 17.2 | 15.3; 15.4; 15.5 |
+
+### What stands in the way
+
+- **13 cores.** No function has 5% of execution, and none of ours has 1% of replication, so neither has a large step left short of a redesign. Seven processes execute each venue block.
+  Signatures have one: [arithmetic of our own](cheaper-checks.md) took a check from 17.9 to 7.3 µs with IFMA. It was not merged, since it would be a second, unreviewed implementation of the curve.
+- **A lock's 30 ms on a slow host.** Over half of the slowest locks' time is still behind venue blocks late in the slide. Version 7 makes 40% more seizures there, since it [pays every debt that could cure a breach](executing-real-blocks.md).
+- **800 MB.** The state and the remembered results alone are [750 MB](cheaper-cuts.md).
+- **150 MB/s.** The log's segments were already reused, and [a better compressor](encoding-events-once.md) takes only a fifth off the records.
+- **The stall of every ledger** [did not recur](stall-of-every-ledger.md), so its cause is unproven.
