@@ -88,7 +88,7 @@ These come from reading, and none has a test.
 
 ## From the work on 0.6.0's speed
 
-- In one `failover` of `6e4fec3e`, with a core stolen on average, the venue served under half of its orders for two seconds. That began as its last killed leader returned, and was not traced.
+- In one `failover` of `6e4fec3e`, with a core stolen on average, the venue served under half of its orders for two seconds. That was six seconds after its last killed leader had returned with an empty disk, and was not traced.
 - `backing --full` failed in 4 of 177 calls just after replicas had restarted or rejoined empty, with "this replica does not have those messages". So did 0.5.0's.
 - After three replicas were down for 7.5 s, commits resumed up to 2.6 s after their restart, and 3.1 s in 0.5.0.
 - `orders_that_expire_while_they_wait_for_their_check_are_shed_unchecked` failed twice in about 600 runs: an answer after the first shed one was not `overloaded`. Its runtime is not seeded.
