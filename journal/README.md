@@ -244,6 +244,7 @@ The commits between `8ab3d3f9` and `ae177bf9` were lost, and only their result s
 - [Idling, the audit's cost, and the checks' own time](interfaces-speed.md)
 - [The figures of version 1 of the rules](figures-of-version-1.md)
 - [`cascade` just before 0.2.0](figures-of-0.2.0.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [The interfaces' figures in versions 1 and 2](figures-of-the-interfaces.md)
 
 ## Reviews and open questions

@@ -9,7 +9,7 @@ A name in brackets is a file in [bugs](bugs), which names the test.
 | Id | Fault | Verdict | Grounds |
 | --- | --- | --- | --- |
 | W1, J1 | Proofs are late behind lagging relays | Known issue | Four attempts narrowed it ([traces](draining-a-backlog.md)) |
-| J2 | And behind a stalled ledger | Fixed | `short-stall` and `ten-minute-stall` [pass](../docs/performance.md#the-other-scenarios) |
+| J2 | And behind a stalled ledger | Fixed | `short-stall` and `ten-minute-stall` [pass](figures-of-0.5.0.md#the-other-scenarios) |
 | W2, J12 | Proofs are late after a whole ledger restarts | Granted; check fixed | Replicas that are loading are no majority. That time now has its own bound, run only at a small scale (checker-ignored-four-seconds-after-a-fault) |
 | W3, J4, J18 | One peer's word for a snapshot's signers | Fixed | (snapshot-signers-on-one-peers-word). Two narrower cases are known issues (retired-operators-mislead-an-empty-replica, operators-replaced-before-upgrade) |
 | W4, J29 | A long outage frees a debtor | Granted | Collateral returns at expiry if no seizure is proven (outage-outlasts-a-lien) |

@@ -223,10 +223,13 @@ Each was measured alone on its own branch, mostly in one run and without link-ti
 | Slowest seizure, ms | 545; 561; 549 | 561; 594; **946** | 590; 1,139; 647 | 1,049; 1,172; 655 |
 | The product's cores | 19.0; 18.8; 18.8 | 15.8; 15.9; 15.8 | 16.8; 17.2; 17.2 | 15.3; 15.4; 15.5 |
 
+Without the venue's batches, `6e4fec3e` took [17.0 cores against 0.5.0's 19.1](../docs/performance.md#the-headline) on a like host, and a lock 33 ms at p99. So those batches may be worth a core and 3 ms there.
+
 ### What stands in the way
 
 - **13 cores.** No function has 5% of execution, and none of ours has 1% of replication, so neither has a large step left short of a redesign. Seven processes execute each venue block.
   Signatures have one: [arithmetic of our own](cheaper-checks.md) took a check from 17.9 to 7.3 µs with IFMA. It was not merged, since it would be a second, unreviewed implementation of the curve.
+  The other lead is batches for the venue's followers, which [need the governor's quorum](batching-for-followers.md) first.
 - **A lock's 30 ms on a slow host.** Over half of the slowest locks' time is still behind venue blocks late in the slide. Version 7 makes 40% more seizures there, since it [pays every debt that could cure a breach](executing-real-blocks.md).
 - **800 MB.** The state and the remembered results alone are [750 MB](cheaper-cuts.md).
 - **150 MB/s.** The log's segments were already reused, and [a better compressor](encoding-events-once.md) takes only a fifth off the records.
