@@ -7,16 +7,16 @@
 //! A bad batch passes once in 2⁶⁴ checks. Each check draws secret weights of its own, so nobody can
 //! search for such a batch offline. They must never be derived from the batch or from a seed.
 //!
-//! `ed25519-zebra` has the same equation, and the tests hold this one to its verdicts. It decodes
-//! every public key anew, which is about a sixth of its time, and this remembers them. All the
-//! arithmetic is `curve25519-dalek`'s.
+//! `ed25519-zebra` has the same equation, and the tests hold this one to its verdicts. With AVX-512 IFMA,
+//! [`multiscalar`] may pass a batch. Otherwise `curve25519-dalek` makes the sum, so only that can fail one.
 
 use std::sync::LazyLock;
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use multiscalar::Term;
 use quick_cache::sync::Cache;
 use sha2::{Digest, Sha512};
 
@@ -29,41 +29,61 @@ const DECODED_KEYS_MAX: usize = 1 << 17;
 const PIPPENGER_TERMS_MIN: usize = 190;
 const STRAUS_TERMS_MAX: usize = 80;
 
-static DECODED_KEYS: LazyLock<Cache<Key, EdwardsPoint>> =
+static DECODED_KEYS: LazyLock<Cache<[u8; 32], EdwardsPoint>> =
     LazyLock::new(|| Cache::new(DECODED_KEYS_MAX));
 
-/// Whether every signature is good. In bulk this costs about half as much as one by one.
+/// Whether every signature is good. In bulk this costs far less than one by one.
 pub fn all_verify<'a>(items: impl IntoIterator<Item = (Key, &'a [u8], Signature)>) -> bool {
-    let mut items: Vec<_> = items.into_iter().collect();
+    let items: Vec<_> = items.into_iter().collect();
     if items.len() <= 1 {
         return items.iter().all(|(key, message, signature)| key.verifies(message, signature));
     }
-    items.sort_unstable_by_key(|(key, ..)| *key);
-    weighted_sum(&items).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
+    Equation::of(items).is_some_and(|it| {
+        multiscalar::sum_has_small_order(&it.terms) == Some(true) || it.holds_in_library()
+    })
 }
 
-/// The sum in the equation, unless some key or signature is malformed. Neighbours with the same
-/// key share one term.
-fn weighted_sum(items: &[(Key, &[u8], Signature)]) -> Option<EdwardsPoint> {
-    let mut terms = Vec::with_capacity(2 * items.len() + 1);
-    let mut base_weight = Scalar::ZERO;
-    for of_key in items.chunk_by(|(one, ..), (next, ..)| one == next) {
-        let mut key_weight = Scalar::ZERO;
-        for (key, message, signature) in of_key {
-            let (r, s) = (signature.0.first_chunk()?, signature.0.last_chunk()?);
-            let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message);
-            // The weights never change the verdict, so replicas and replays still agree.
-            let z = Scalar::from(rand::random::<u64>());
-            base_weight -= z * Scalar::from_canonical_bytes(*s).into_option()?;
-            key_weight += z * Scalar::from_bytes_mod_order_wide(&k.finalize().into());
-            terms.push((z, CompressedEdwardsY(*r).decompress()?));
+struct Equation {
+    /// The signatures' points, and then the keys and the base point.
+    terms: Vec<Term>,
+    signatures: usize,
+}
+
+impl Equation {
+    /// Signatures with the same key share its term. There is no equation if some `s` is not reduced.
+    fn of(mut items: Vec<(Key, &[u8], Signature)>) -> Option<Self> {
+        items.sort_unstable_by_key(|(key, ..)| *key);
+        let mut terms = Vec::with_capacity(2 * items.len() + 1);
+        let (mut keys, mut base_weight) = (Vec::with_capacity(items.len()), Scalar::ZERO);
+        for of_key in items.chunk_by(|(one, ..), (next, ..)| one == next) {
+            let mut key_weight = Scalar::ZERO;
+            for (key, message, signature) in of_key {
+                let (r, s) = (signature.0.first_chunk()?, signature.0.last_chunk()?);
+                let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message);
+                // The weights never change the verdict, so replicas and replays still agree.
+                let z = Scalar::from(rand::random::<u64>());
+                base_weight -= z * Scalar::from_canonical_bytes(*s).into_option()?;
+                key_weight += z * Scalar::from_bytes_mod_order_wide(&k.finalize().into());
+                terms.push((z, CompressedEdwardsY(*r)));
+            }
+            keys.push((key_weight, CompressedEdwardsY(of_key[0].0.0)));
         }
-        terms.push((key_weight, decoded(of_key[0].0)?));
+        terms.extend(keys.into_iter().chain([(base_weight, ED25519_BASEPOINT_COMPRESSED)]));
+        Some(Self { terms, signatures: items.len() })
     }
-    terms.push((base_weight, ED25519_BASEPOINT_POINT));
-    let parts =
-        if terms.len() < PIPPENGER_TERMS_MIN { terms.len().div_ceil(STRAUS_TERMS_MAX) } else { 1 };
-    Some(terms.chunks(terms.len().div_ceil(parts)).map(sum_of).sum())
+
+    fn holds_in_library(&self) -> bool {
+        let decode = |(place, (weight, point)): (usize, &Term)| match place < self.signatures {
+            true => Some((*weight, point.decompress()?)),
+            false => Some((*weight, decoded_key(point)?)),
+        };
+        let terms: Option<Vec<_>> = self.terms.iter().enumerate().map(decode).collect();
+        let Some(terms) = terms else { return false };
+        let is_short = terms.len() < PIPPENGER_TERMS_MIN;
+        let parts = if is_short { terms.len().div_ceil(STRAUS_TERMS_MAX) } else { 1 };
+        let sum: EdwardsPoint = terms.chunks(terms.len().div_ceil(parts)).map(sum_of).sum();
+        sum.mul_by_cofactor().is_identity()
+    }
 }
 
 fn sum_of(terms: &[(Scalar, EdwardsPoint)]) -> EdwardsPoint {
@@ -71,11 +91,12 @@ fn sum_of(terms: &[(Scalar, EdwardsPoint)]) -> EdwardsPoint {
     EdwardsPoint::vartime_multiscalar_mul(weights, points)
 }
 
-fn decoded(key: Key) -> Option<EdwardsPoint> {
+/// Decoding keys anew would add about a sixth to the library's time.
+fn decoded_key(key: &CompressedEdwardsY) -> Option<EdwardsPoint> {
     // No lock is held while decoding, since threads of low priority come here too.
-    DECODED_KEYS.get(&key).or_else(|| {
-        CompressedEdwardsY(key.0).decompress().inspect(|point| DECODED_KEYS.insert(key, *point))
-    })
+    DECODED_KEYS
+        .get(&key.0)
+        .or_else(|| key.decompress().inspect(|point| DECODED_KEYS.insert(key.0, *point)))
 }
 
 #[cfg(test)]
@@ -101,8 +122,19 @@ mod tests {
     fn check(key: Key, signature: Signature, verdict: bool) {
         assert_eq!(key.verifies(MESSAGE, &signature), verdict);
         let item = (key, MESSAGE, signature);
-        assert_eq!(all_verify([honest(0), item]), verdict);
-        assert_eq!(all_verify([item, honest(0), honest(0), item]), verdict);
+        assert_eq!(agreed_verdict([honest(0), item]), verdict);
+        assert_eq!(agreed_verdict([item, honest(0), honest(0), item]), verdict);
+    }
+
+    /// Each way to make the sum must reach it by itself.
+    #[track_caller]
+    fn agreed_verdict(items: impl Into<Vec<(Key, &'static [u8], Signature)>>) -> bool {
+        let items = items.into();
+        let verdict = all_verify(items.clone());
+        let Some(equation) = Equation::of(items) else { return verdict };
+        assert_eq!(equation.holds_in_library(), verdict);
+        assert_ne!(multiscalar::sum_has_small_order(&equation.terms), Some(!verdict));
+        verdict
     }
 
     /// The 8 points of small order, and the 6 other encodings of them.
@@ -154,7 +186,7 @@ mod tests {
             *key.0.iter_mut().chain(&mut signature.0).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
             check(key, signature, false);
         }
-        assert!(!all_verify([honest(0), (key, b"other", good)]));
+        assert!(!agreed_verdict([honest(0), (key, &b"other"[..], good)]));
     }
 
     #[test]
@@ -174,7 +206,7 @@ mod tests {
         };
         for other in [0, 1] {
             let pair = [shifted(honest(0), Scalar::ONE), shifted(honest(other), -Scalar::ONE)];
-            assert!(!all_verify(pair));
+            assert!(!agreed_verdict(pair));
         }
     }
 
@@ -182,11 +214,11 @@ mod tests {
     fn one_bad_signature_spoils_a_batch_of_any_size() {
         for size in [0, 1, 2, 3, 50, 94, 300] {
             let batch = Vec::from_iter((0..size).map(|number| honest(number % 100)));
-            assert!(all_verify(batch.clone()));
+            assert!(agreed_verdict(batch.clone()));
             for place in (0..size).step_by(23) {
                 let mut batch = batch.clone();
                 batch[place].1 = b"other";
-                assert!(!all_verify(batch));
+                assert!(!agreed_verdict(batch));
             }
         }
     }
