@@ -4,8 +4,9 @@
 //! Where a close must follow anyway, seizing first changes only when the collateral is converted. It stays
 //! locked, and pays at a later breach, a release, a lapse or the next settlement.
 
-use wire::{Amount, Change, Rate, Usd};
+use wire::{Amount, Change, Rate, Seizure, SeizureReason, Usd};
 
+use crate::budget::Budget;
 use crate::math::{mul_div_ceil, share_floor};
 use crate::scopes::AccountRef;
 use crate::standing::Standing;
@@ -16,6 +17,8 @@ use crate::state::holding::Holding;
 const DEFERRED_MAX: Rate = Rate(250_000);
 /// More than the rounding of a seizure can add to equity, beyond the value of a unit of each asset.
 const ROUNDING_ALLOWANCE: Usd = Usd(16);
+/// No step pays for planning a debt that then waits, so it reads no more claims than this.
+const CLAIMS_PLANNED_MAX: u32 = 4;
 
 impl AccountRef<'_> {
     /// Whether an account that is surely short goes straight to its next close.
@@ -27,7 +30,21 @@ impl AccountRef<'_> {
             && standing.sure_debt() < share_floor(standing.fetch, DEFERRED_MAX)
             && !standing.is_deep(standing.equity())
             && !(self.could_cure_by_paying(standing, standing.sure_debt())
-                && self.shared.version.has(Change::DebtsThatCureArePaid))
+                && self.shared.version.has(Change::DebtsThatCureArePaid)
+                && self.next_seizures_could_cure(standing))
+    }
+
+    /// The same for the very claims that would pay its debt, whose haircut may be smaller. It says yes
+    /// unless all its claims back new risk, and a few of them would do.
+    fn next_seizures_could_cure(&self, standing: &Standing) -> bool {
+        if self.account.holdings.len() == 1 || !standing.is_plain {
+            return true;
+        }
+        let budget = &mut Budget::new(CLAIMS_PLANNED_MAX);
+        let plan = self.plan_seizures(standing.sure_debt(), SeizureReason::Breach, budget);
+        let freed = |it: &Seizure| it.value - self.shared.listings[it.asset].credit(it.amount);
+        let freed: Usd = plan.seizures.iter().map(|(_, it)| freed(it)).sum();
+        !plan.is_complete() || !standing.is_surely_short(standing.equity() + freed)
     }
 
     /// A seizure frees the haircut on what it takes. This assumes the asset that frees the most.

@@ -75,6 +75,17 @@ fn a_small_debt_is_seized_in_any_breach_that_this_cures() {
 }
 
 #[test]
+fn a_small_debt_waits_unless_the_claims_that_would_pay_it_cure_the_breach() {
+    for (first, expected) in [(USD, (0, true)), (FERRO, (1, false))] {
+        let mut desk = after_a_first_breach(FERRO, "126000");
+        desk.lock('A', USD, "3000");
+        let preference = Preference::SeizeFirst { asset: Some(first) };
+        desk.run('A', Action::Prefer { account: None, preference }).unwrap();
+        assert_eq!(fall(&mut desk, "93.07"), expected);
+    }
+}
+
+#[test]
 fn a_small_debt_is_seized_in_a_deep_breach() {
     let mut desk = after_a_first_breach(FERRO, "126000");
     desk.mark("93.99");
