@@ -78,6 +78,7 @@ pub struct Ready {
     pub command: Box<Verified>,
     pub reply: Reply,
     pub checked_at: u64,
+    pub times: (u64, u64),
 }
 
 pub struct Pipeline {
@@ -129,6 +130,7 @@ struct Checking {
     turn: Option<Turn>,
     reply: Reply,
     began: u64,
+    arrived_at: u64,
 }
 
 impl AsRef<Command> for Unchecked {
@@ -391,8 +393,8 @@ impl Pipeline {
             count += 1 + ticket.steps.saturating_sub(SHORT_COMMAND_STEPS);
             self.checking_steps[ticket.served_as as usize] += ticket.steps;
             self.was_taken[ticket.served_as as usize] = false;
-            let Submission { signed, reply, .. } = call;
-            self.checking.push_back(Checking { ticket, turn, reply, began });
+            let Submission { signed, reply, arrived_at, .. } = call;
+            self.checking.push_back(Checking { ticket, turn, reply, began, arrived_at });
             commands.push(signed);
         }
         if commands.is_empty() {
@@ -429,12 +431,12 @@ impl Pipeline {
         self.check_time = took.max(self.check_time + (took - self.check_time) * CHECK_TIME_GAIN);
         let mut judged = [0; KINDS];
         for verdict in verdicts {
-            let Checking { ticket, turn, reply, .. } = self.checking.pop_front().expect("one each");
+            let Checking { ticket, turn, reply, began, arrived_at } = self.checking.pop_front().expect("one each");
             self.checking_steps[ticket.served_as as usize] -= ticket.steps;
             match verdict {
                 Ok(command) => {
                     turn.inspect(|turn| self.unchecked.senders.confirm(&ticket, *turn));
-                    let ready = Ready { command, reply, checked_at };
+                    let ready = Ready { command, reply, checked_at, times: (arrived_at, began) };
                     let earlier = &mut judged[ticket.served_as as usize];
                     match turn.is_some_and(Turn::is_accounts) && *earlier < OVERTAKING {
                         true => self.ready.push_ahead(ticket, ready, checked_at, accounts),
