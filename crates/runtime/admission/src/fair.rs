@@ -16,19 +16,29 @@ pub const HEAD_START: VirtualTime = 256 * STEP;
 /// their next piece of work would finish, if all were served at once by weight.
 pub struct Schedule<K> {
     /// It is apart from the `rest`, so a schedule of one needs no memory of its own.
-    first: Option<(Slot, K)>,
-    rest: BTreeMap<Slot, K>,
+    first: Option<(Rank, K)>,
+    rest: BTreeMap<Rank, K>,
     /// Where the work of a sender that has been quiet starts.
     earliest: VirtualTime,
     inserted: u64,
 }
 
-/// A place in a [`Schedule`]. The least goes first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// When a piece of work finishes, and below that its number, which breaks ties. The least goes first.
+type Rank = u128;
+/// A number comes round again after days of a flood. The rest is enough for 2⁶⁸ steps.
+const NUMBER_BITS: u32 = 40;
+
+/// A place in a [`Schedule`].
+#[derive(Clone, Copy)]
 pub struct Slot {
-    pub finish: VirtualTime,
-    number: u64,
+    rank: Rank,
     pub start: VirtualTime,
+}
+
+impl Slot {
+    pub fn finish(self) -> VirtualTime {
+        self.rank >> NUMBER_BITS
+    }
 }
 
 impl<K> Default for Schedule<K> {
@@ -40,15 +50,15 @@ impl<K> Default for Schedule<K> {
 impl<K: Copy> Schedule<K> {
     /// Queues work of that `length`, for a sender whose earlier work finished at `after`.
     pub fn insert(&mut self, sender: K, after: VirtualTime, length: VirtualTime) -> Slot {
-        self.inserted += 1;
+        self.inserted = (self.inserted + 1) % (1 << NUMBER_BITS);
         let start = after.max(self.earliest);
-        let slot = Slot { finish: start + length, number: self.inserted, start };
+        let rank = (start + length) << NUMBER_BITS | Rank::from(self.inserted);
         let later = match self.first {
-            Some((first, _)) if first < slot => Some((slot, sender)),
-            _ => self.first.replace((slot, sender)),
+            Some((first, _)) if first < rank => Some((rank, sender)),
+            _ => self.first.replace((rank, sender)),
         };
         self.rest.extend(later);
-        slot
+        Slot { rank, start }
     }
 
     /// Says whether it was first.
@@ -56,17 +66,17 @@ impl<K: Copy> Schedule<K> {
         let was_first = self.is_first(slot);
         match was_first {
             true => self.first = self.rest.pop_first(),
-            false => _ = self.rest.remove(&slot),
+            false => _ = self.rest.remove(&slot.rank),
         }
         was_first
     }
 
-    pub fn first(&self) -> Option<(Slot, K)> {
-        self.first
+    pub fn first(&self) -> Option<K> {
+        self.first.map(|(_, sender)| sender)
     }
 
     pub fn is_first(&self, slot: Slot) -> bool {
-        self.first.is_some_and(|(first, _)| first.number == slot.number)
+        self.first.is_some_and(|(first, _)| first == slot.rank)
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -43,7 +43,7 @@ enum Payer {
 #[derive(Default)]
 pub struct Weights {
     /// It has places in `flows`.
-    schedule: Schedule<usize>,
+    schedule: Schedule<u32>,
     flows: Slab<Flow>,
     /// By connection and place in `usages`, the flows that began while their payer had another.
     other_flows: HashMap<(u64, usize), usize>,
@@ -59,7 +59,8 @@ struct Flow {
     payer: Payer,
     /// Its payer's place in `usages`.
     usage: usize,
-    signers: Schedule<usize>,
+    /// Each with the steps of its next command.
+    signers: Schedule<(u32, u32)>,
     slot: Option<Slot>,
     /// Where its last turn ended.
     finish: VirtualTime,
@@ -117,7 +118,7 @@ fn credit_of(trader: Option<Trader>) -> u64 {
 }
 
 fn divide(time: VirtualTime, weight: f64) -> VirtualTime {
-    (time as f64 / weight) as VirtualTime
+    (time as u64 as f64 / weight) as u64 as VirtualTime
 }
 
 impl Totals {
@@ -155,7 +156,7 @@ impl Weights {
 
     /// The sender whose turn it is, and then the first of each later flow.
     pub fn first_senders(&self) -> impl Iterator<Item = usize> {
-        self.schedule.senders().filter_map(|id| Some(self.flows[id].signers.first()?.1))
+        self.schedule.senders().filter_map(|id| Some(self.flows[id as usize].signers.first()?.0 as usize))
     }
 
     /// Queues a sender for a command of that many `steps`. It gives up its `old` place here, if it has one.
@@ -172,8 +173,8 @@ impl Weights {
         let id = stays.map_or_else(|| self.flow_for(connection, trader), |(place, _)| place.flow);
         let signers = &mut self.flows[id].signers;
         let was_next = stays.is_some_and(|(place, _)| signers.remove(place.slot));
-        let after = stays.filter(|(_, was_served)| *was_served).map_or(0, |it| it.0.slot.finish);
-        let slot = signers.insert(sender, after, steps as VirtualTime * STEP);
+        let after = stays.filter(|(_, was_served)| *was_served).map_or(0, |it| it.0.slot.finish());
+        let slot = signers.insert((sender as u32, steps as u32), after, steps as VirtualTime * STEP);
         if was_next || signers.is_first(slot) {
             self.reschedule(id);
         }
@@ -219,10 +220,11 @@ impl Weights {
     /// The sender whose turn it is.
     pub fn next(&mut self) -> Option<usize> {
         loop {
-            let (slot, id) = self.schedule.first()?;
+            let id = self.schedule.first()? as usize;
             let flow = &self.flows[id];
+            let slot = flow.slot.expect("every flow is scheduled");
             if self.usages[flow.usage].finish <= slot.start {
-                return flow.signers.first().map(|(_, sender)| sender);
+                return flow.signers.first().map(|(sender, _)| sender as usize);
             }
             // Its payer has since been charged for work on another connection, or for matching.
             self.reschedule(id);
@@ -232,8 +234,9 @@ impl Weights {
     /// Gives the [next](Self::next) sender its turn. It must then [leave](Self::leave) its `place`.
     pub fn serve(&mut self, place: Place) -> Turn {
         let flow = &mut self.flows[place.flow];
-        let Slot { start, finish, .. } = flow.slot.expect("every flow is scheduled");
-        let work = place.slot.finish - place.slot.start;
+        let slot = flow.slot.expect("every flow is scheduled");
+        let (start, finish) = (slot.start, slot.finish());
+        let work = place.slot.finish() - place.slot.start;
         let signers = flow.signers.len() as VirtualTime;
         flow.signers.advance(place.slot.start, work / signers);
         let length = (finish - start) * work / (work + MATCHING_ASSUMED);
@@ -269,12 +272,12 @@ impl Weights {
         let (connection, payer, at) = (flow.connection, flow.payer, flow.usage);
         let usage = &mut self.usages[at];
         flow.slot.take().inspect(|slot| _ = self.schedule.remove(*slot));
-        if let Some((Slot { start, finish, .. }, _)) = flow.signers.first() {
+        if let Some((_, steps)) = flow.signers.first() {
             let length = divide(
-                finish - start + MATCHING_ASSUMED,
+                VirtualTime::from(steps) * STEP + MATCHING_ASSUMED,
                 self.waiting.weight_of(payer, usage.credit),
             );
-            flow.slot = Some(self.schedule.insert(id, flow.finish.max(usage.finish), length));
+            flow.slot = Some(self.schedule.insert(id as u32, flow.finish.max(usage.finish), length));
             return;
         }
         self.flows.remove(id);
