@@ -109,3 +109,24 @@ fn a_lying_leader_ends_no_lien_and_a_theft_puts_its_asset_in_doubt() {
     assert_eq!(summary.failures.first_key_value(), None);
     assert!(summary.counts["lying leaders"] > 0 && summary.counts["message Reserve"] > 0);
 }
+
+fn assert_passes(seed: u64) {
+    let failures = run_many([seed].into_iter(), 1, |_| true).failures;
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// An open bug: `journal/bugs/storage/records-disagree-after-two-restores.md`.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
+#[should_panic = "replicas_disagree"]
+fn records_agree_after_two_restores() {
+    assert_passes(7100213);
+}
+
+/// An open bug: `journal/bugs/collateral/audit-finds-a-release-that-nobody-asked-for.md`.
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs `--cfg tokio_unstable`")]
+#[should_panic = "uncovered_release"]
+fn the_audit_finds_a_request_for_every_release() {
+    assert_passes(7100103);
+}
